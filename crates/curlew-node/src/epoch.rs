@@ -267,7 +267,7 @@ impl Host {
 
     /// Dropping the result stops the server.
     fn start_http(&self, router: Router) -> Result<Runtime, Error> {
-        let runtime = build_runtime("http", HTTP_NICE_INCREMENT, Duration::ZERO)?;
+        let runtime = build_runtime("http", HTTP_NICE_INCREMENT)?;
         let listener = runtime.block_on(async {
             self.http_listener.set_nonblocking(true)?;
             tokio::net::TcpListener::from_std(self.http_listener.try_clone()?)

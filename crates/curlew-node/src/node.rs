@@ -4,7 +4,6 @@ use std::io::{self, Write};
 use std::net::{SocketAddr, TcpListener};
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
 use curlew_client::chain;
 use curlew_protocol::{DurableState, Replica, ReplicaConfig, StateMachine};
@@ -94,7 +93,7 @@ pub fn run_node_with(config: NodeConfig, hooks: Hooks) -> Result<(), Error> {
         http_listener: bind_address("http_listen", config.http_listen, TcpListener::bind)?,
         signals: StopSignals::install().map_err(Error::Signal)?,
         config: Arc::new(config.clone()),
-        fetch_runtime: build_runtime("cluster-files", 0, Duration::ZERO)?,
+        fetch_runtime: build_runtime("cluster-files", 0)?,
         hooks,
         initial_epoch: chain.get_newest().get_epoch(),
         chain,

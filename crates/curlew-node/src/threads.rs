@@ -2,7 +2,6 @@
 
 use std::sync::Once;
 use std::thread::JoinHandle;
-use std::time::Duration;
 
 pub(crate) use curlew_server::lower_thread_priority;
 use tokio::runtime::{Builder, Runtime};
@@ -48,19 +47,23 @@ pub(crate) fn spawn_thread<T: Send + 'static>(
         .map_err(|cause| Error::Thread { name, cause })
 }
 
-/// Builds a runtime with one worker. When it runs out of work it sleeps for `poll_interval`, so the
-/// events of that time share one wake-up. An event on an idle runtime is handled at once.
-pub(crate) fn build_runtime(
+/// Builds a runtime with one worker.
+pub(crate) fn build_runtime(name: &'static str, nice_increment: i32) -> Result<Runtime, Error> {
+    build_runtime_with_idle_hook(name, nice_increment, || ())
+}
+
+/// The worker calls `on_idle` each time before it waits for events.
+pub(crate) fn build_runtime_with_idle_hook(
     name: &'static str,
     nice_increment: i32,
-    poll_interval: Duration,
+    on_idle: impl Fn() + Send + Sync + 'static,
 ) -> Result<Runtime, Error> {
     Builder::new_multi_thread()
         .thread_name(name)
         .worker_threads(1)
         .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
         .on_thread_start(move || lower_thread_priority(nice_increment))
-        .on_thread_park(move || std::thread::sleep(poll_interval))
+        .on_thread_park(on_idle)
         .enable_all()
         .build()
         .map_err(|cause| Error::Thread { name, cause })

@@ -1,11 +1,11 @@
 //! The requests that this node has given to the protocol, and the calls that wait for them.
 
-use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::time::Duration;
 
 use curlew_protocol::{Admission, AdmissionPermit};
 use curlew_types::{DELTA, OperatorId, RequestId, WireRequest};
+use foldhash::HashMap;
 
 use super::responses::Waiter;
 
@@ -39,7 +39,7 @@ impl AdmittedRequests {
     pub fn new(node_count: usize) -> Self {
         Self {
             admission: Admission::new(node_count),
-            requests: HashMap::new(),
+            requests: HashMap::default(),
         }
     }
 

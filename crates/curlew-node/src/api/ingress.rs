@@ -14,12 +14,13 @@ use curlew_server::ConnectionId;
 use curlew_types::{DELTA, Request, RequestId, View, WireRequest};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio_util::sync::CancellationToken;
 use tonic::Status;
 
 use super::admission_delay::AdmissionDelay;
 use super::admitted_requests::{AdmittedRequests, Candidate, REPLY_TIMEOUT};
+use super::poll_timer::PollTimer;
 use super::receipt_delay::ReceiptDelay;
 use super::request_queue::{RequestQueue, Submission};
 use super::request_verifier::{Refusals, decode_submission, verify_candidates};
@@ -44,6 +45,8 @@ pub(super) type CurrentIngress = watch::Receiver<Arc<Ingress>>;
 pub(super) struct Ingress {
     shared: Arc<Shared>,
     queue: RequestQueue,
+    submitted: Notify,
+    poll_timer: Arc<PollTimer>,
     delay: Mutex<AdmissionDelay>,
     receipt_delay: Mutex<ReceiptDelay>,
     admitted: Mutex<AdmittedRequests>,
@@ -56,13 +59,15 @@ pub(super) struct Ingress {
 
 impl Ingress {
     /// Starts threads that run until [`Self::stop`]. Must be called within the API's runtime.
-    pub fn start(shared: Arc<Shared>) -> Result<Arc<Self>, Error> {
+    pub fn start(shared: Arc<Shared>, poll_timer: Arc<PollTimer>) -> Result<Arc<Self>, Error> {
         let admitted = AdmittedRequests::new(shared.cluster.get_node_count());
         let was_down = (shared.get_status().protocol.view.as_ref())
             .is_some_and(|view| is_view_old(&shared, view));
         let ingress = Arc::new(Self {
             shared,
             queue: RequestQueue::default(),
+            submitted: Notify::new(),
+            poll_timer,
             delay: Mutex::new(AdmissionDelay::new(was_down, Instant::now())),
             receipt_delay: Mutex::new(ReceiptDelay::new(Instant::now())),
             credit: admitted.get_credit().into(),
@@ -91,7 +96,18 @@ impl Ingress {
             receiver.process_replies(&runtime);
             Ok(())
         })?;
+        let stopped = ingress.stopped.clone();
+        tokio::spawn(stopped.run_until_cancelled_owned(ingress.clone().release_batches()));
         Ok(ingress)
+    }
+
+    /// Wakes a verifier thread once the API thread has read all connections that were ready.
+    async fn release_batches(self: Arc<Self>) {
+        loop {
+            self.submitted.notified().await;
+            tokio::task::yield_now().await;
+            self.queue.wake_consumer();
+        }
     }
 
     pub fn stop(&self) {
@@ -150,11 +166,13 @@ impl Ingress {
 
     /// Each request gets exactly one answer through the submission's responder.
     pub fn submit_requests(&self, connection: ConnectionId, submission: Submission) {
+        let result = self.queue.push_submission(connection, submission);
+        self.submitted.notify_one();
         if let Err(Submission {
             requests,
             responder,
             received_at,
-        }) = self.queue.push_submission(connection, submission)
+        }) = result
         {
             let reason = "this connection's queue of unverified requests is full";
             let status = self.convert_refusal(Refusal::Overloaded(reason.into()));
@@ -337,6 +355,7 @@ impl Ingress {
             {
                 let result = result.and_then(|view| self.wait_for_receipt_delay(view));
                 self.answer_requests(&request_ids, result, runtime);
+                self.poll_timer.interrupt_wait();
             }
             let load = self.shared.get_status().protocol.load;
             let (mut admitted, now) = (self.admitted.lock(), self.shared.clock.get_now().monotonic);

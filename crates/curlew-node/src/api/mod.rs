@@ -6,6 +6,7 @@ mod epochs;
 mod ingress;
 mod monitor;
 mod pending_replies;
+mod poll_timer;
 mod receipt_delay;
 mod request_queue;
 mod request_verifier;
@@ -14,7 +15,6 @@ mod updates;
 
 use std::net::TcpListener;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use curlew_rpc::proto::cluster_files_server::ClusterFilesServer;
@@ -33,15 +33,13 @@ use self::ingress::{CurrentIngress, Ingress};
 use self::monitor::MonitorService;
 pub(crate) use self::monitor::build_node_status;
 pub(crate) use self::pending_replies::PendingReplies;
+use self::poll_timer::PollTimer;
 use self::updates::add_updates_service;
 use crate::Error;
 use crate::http::{check_reads, check_writes};
 use crate::shared::Shared;
 use crate::starting_table::StartingTableService;
-use crate::threads::build_runtime;
-
-/// A wake-up costs more than a request, so busy writers' connections are polled at this interval.
-const POLL_INTERVAL: Duration = Duration::from_millis(4);
+use crate::threads::build_runtime_with_idle_hook;
 
 /// Dropping this value stops the server.
 pub(crate) struct ApiServer {
@@ -50,15 +48,23 @@ pub(crate) struct ApiServer {
     cluster: Arc<Cluster>,
     server: GrpcServer,
     runtime: Runtime,
+    poll_timer: Arc<PollTimer>,
 }
 
 impl ApiServer {
     pub fn start(listener: TcpListener, epochs: EpochsService) -> Result<Self, Error> {
-        let runtime = build_runtime("api", curlew_server::SERVER_NICE_INCREMENT, POLL_INTERVAL)?;
+        let poll_timer = Arc::new(PollTimer::new());
+        let runtime = build_runtime_with_idle_hook("api", curlew_server::SERVER_NICE_INCREMENT, {
+            let poll_timer = poll_timer.clone();
+            move || poll_timer.wait_for_poll()
+        })?;
         let _context = runtime.enter();
         let (ingress, publisher) = match &epochs.participant {
             Participant::Member(shared) => (
-                Some(watch::Sender::new(Ingress::start(shared.clone())?)),
+                Some(watch::Sender::new(Ingress::start(
+                    shared.clone(),
+                    poll_timer.clone(),
+                )?)),
                 shared.publisher.clone(),
             ),
             Participant::Standby(_) => (None, ViewPublisher::new()),
@@ -77,6 +83,7 @@ impl ApiServer {
         Ok(Self {
             server: server.map_err(Error::ApiServer)?,
             runtime,
+            poll_timer,
             cluster,
             ingress,
         })
@@ -90,7 +97,10 @@ impl ApiServer {
             unreachable!("only a member keeps its server");
         };
         let _context = self.runtime.enter();
-        let (cluster, ingress) = (epochs.cluster.clone(), Ingress::start(shared.clone())?);
+        let (cluster, ingress) = (
+            epochs.cluster.clone(),
+            Ingress::start(shared.clone(), self.poll_timer.clone())?,
+        );
         self.server.enter_epoch(
             build_node_server_config(&cluster, &epochs.keys)?,
             list_retired_keys(&cluster),

@@ -1,21 +1,20 @@
 //! The queue of unverified requests. It forms batches, and serves credentials, and the connections of
 //! each, in round-robin order, since a request's operator is only a claim until its signature is verified.
 
-use std::collections::{HashMap, VecDeque};
-use std::time::{Duration, Instant};
+use std::collections::VecDeque;
+use std::time::Instant;
 
-use curlew_rpc::proto::{MAX_MESSAGE_REQUEST_COUNT, TaggedBytes};
+use curlew_rpc::proto::TaggedBytes;
 use curlew_server::ConnectionId;
+use foldhash::HashMap;
 use parking_lot::{Condvar, Mutex};
 
 use super::responses::Responder;
 
-/// Requests accumulate this long between batches that are not full, since each batch wakes four
-/// threads on two nodes. An idle queue starts at once.
-const BATCH_INTERVAL: Duration = Duration::from_millis(10);
 /// Charged for each request in addition to its length: the bytes that cost as much as a signature.
 const REQUEST_OVERHEAD_BYTES: usize = 1 << 10;
-const FULL_BATCH_BYTES: usize = MAX_MESSAGE_REQUEST_COUNT * REQUEST_OVERHEAD_BYTES;
+/// A backlog is verified in batches of this size, in which a signature costs a quarter of a single one.
+const FULL_BATCH_BYTES: usize = 1024 * REQUEST_OVERHEAD_BYTES;
 /// A connection may add a message while the mean of its queue and its credential's is shorter than
 /// the unused part of this budget.
 const MAX_QUEUED_BYTES: usize = 128 << 20;
@@ -56,9 +55,6 @@ struct State {
     /// The keys of `credentials`, in the order of service.
     schedule: VecDeque<u128>,
     queued_bytes: usize,
-    next_batch_at: Option<Instant>,
-    /// Whether a thread waits for `next_batch_at`, so that a submission need not wake one.
-    has_timer_thread: bool,
     is_closed: bool,
 }
 
@@ -93,7 +89,8 @@ pub(super) struct RequestQueue {
 }
 
 impl RequestQueue {
-    /// Returns `submission` if the queue of `connection` is full.
+    /// Returns `submission` if the queue of `connection` is full. Call [`Self::wake_consumer`] after
+    /// the last submission that is at hand.
     pub fn push_submission(
         &self,
         connection: ConnectionId,
@@ -115,11 +112,6 @@ impl RequestQueue {
             return Err(submission);
         }
         state.queued_bytes += byte_count;
-        if (state.schedule.is_empty() && !state.has_timer_thread)
-            || state.queued_bytes >= FULL_BATCH_BYTES
-        {
-            self.batch_ready.notify_one();
-        }
         if credential_bytes.is_none() {
             state.schedule.push_back(connection.credential_id);
         }
@@ -137,23 +129,21 @@ impl RequestQueue {
         Ok(())
     }
 
-    /// Blocks until a batch is due. Returns `None` once the queue is closed.
+    pub fn wake_consumer(&self) {
+        if !self.state.lock().schedule.is_empty() {
+            self.batch_ready.notify_one();
+        }
+    }
+
+    /// Blocks while the queue is empty. Returns `None` once it is closed.
     pub fn pop_batch(&self) -> Option<Vec<Submission>> {
         let mut state = self.state.lock();
-        loop {
-            match state.next_batch_at.filter(|&time| Instant::now() < time) {
-                _ if state.is_closed => return None,
-                _ if state.queued_bytes >= FULL_BATCH_BYTES => break,
-                None if !state.schedule.is_empty() => break,
-                Some(time) if !state.has_timer_thread => {
-                    state.has_timer_thread = true;
-                    self.batch_ready.wait_until(&mut state, time);
-                    state.has_timer_thread = false;
-                }
-                _ => self.batch_ready.wait(&mut state),
-            }
+        (self.batch_ready).wait_while(&mut state, |state| {
+            state.schedule.is_empty() && !state.is_closed
+        });
+        if state.is_closed {
+            return None;
         }
-        state.next_batch_at = Some(Instant::now() + BATCH_INTERVAL);
         let (initial_bytes, mut batch) = (state.queued_bytes, Vec::new());
         while initial_bytes - state.queued_bytes < FULL_BATCH_BYTES
             && let Some(submission) = state.pop_submission()
@@ -179,7 +169,10 @@ impl RequestQueue {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use bytes::Bytes;
+    use curlew_rpc::proto::MAX_MESSAGE_REQUEST_COUNT;
     use curlew_types::MAX_REQUEST_BYTES;
 
     use super::*;
@@ -232,34 +225,37 @@ mod tests {
     }
 
     #[test]
-    fn deliver_submission_before_during_and_after_batch_interval() {
-        let (queue, (sender, batches)) = (RequestQueue::default(), std::sync::mpsc::channel());
+    fn deliver_every_batch_of_backlog_after_one_wake_up() {
+        let (queue, (sender, batch_sizes)) = (RequestQueue::default(), std::sync::mpsc::channel());
         let delivered_count = std::thread::scope(|scope| {
             for _ in 0..3 {
                 scope.spawn(|| {
                     while let Some(batch) = queue.pop_batch() {
-                        sender.send(batch).unwrap();
+                        sender.send(batch.len()).unwrap();
                     }
                 });
             }
-            let is_delivered = |&index: &u32| {
-                std::thread::sleep(BATCH_INTERVAL * (index % 5) / 2);
-                let request_count = [1, 1, MAX_MESSAGE_REQUEST_COUNT][index as usize % 3];
-                let submission = Submission {
-                    requests: vec![TaggedBytes::default(); request_count],
-                    responder: build_closed_responder(),
-                    received_at: Instant::now(),
-                };
-                queue
-                    .push_submission(
-                        ConnectionId {
-                            credential_id: 1,
-                            index: 1,
-                        },
-                        submission,
-                    )
-                    .is_ok()
-                    && batches.recv_timeout(Duration::from_secs(10)).is_ok()
+            let is_delivered = |&index: &u64| {
+                let mut remaining_count = [1, 1, 20][index as usize % 3];
+                for _ in 0..remaining_count {
+                    let submission = Submission {
+                        requests: vec![TaggedBytes::default(); MAX_MESSAGE_REQUEST_COUNT],
+                        responder: build_closed_responder(),
+                        received_at: Instant::now(),
+                    };
+                    let connection = ConnectionId {
+                        credential_id: 1,
+                        index,
+                    };
+                    assert!(queue.push_submission(connection, submission).is_ok());
+                }
+                queue.wake_consumer();
+                while remaining_count > 0
+                    && let Ok(size @ ..=8) = batch_sizes.recv_timeout(Duration::from_secs(10))
+                {
+                    remaining_count -= size;
+                }
+                remaining_count == 0
             };
             let delivered_count = (0..60).take_while(is_delivered).count();
             queue.close();

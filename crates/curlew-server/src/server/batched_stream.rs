@@ -1,4 +1,4 @@
-//! Sends all that HTTP/2 writes in one poll with one system call.
+//! Sends all that HTTP/2 writes in one poll with one system call, and bounds what it reads in one.
 //!
 //! The `h2` crate flushes after every data frame above 256 bytes, and so after every proof
 //! (journal/143-read-path.md).
@@ -17,6 +17,10 @@ use tokio_rustls::server::TlsStream;
 /// The most plaintext in one TLS record.
 const RECORD_BYTES: usize = 16 << 10;
 
+/// A connection yields to its calls after reading this much. `h2` would otherwise read the whole
+/// backlog of a stall, and close the connection for holding too many small frames.
+const MAX_READ_BYTES_PER_POLL: usize = 64 << 10;
+
 /// Writes are joined into full TLS records. Those stay in the TLS session's buffer of 64 KiB until it
 /// is full or [`Self::drive_connection`] flushes it. All clones belong to one task.
 #[derive(Clone)]
@@ -26,6 +30,8 @@ struct BufferedSession {
     stream: TlsStream<TcpStream>,
     /// At most [`RECORD_BYTES`] of plaintext. An idle connection has no allocation.
     record: Vec<u8>,
+    /// Plaintext read in the current poll of the connection.
+    read_bytes: usize,
 }
 
 impl BufferedSession {
@@ -53,8 +59,11 @@ impl BufferedSession {
 
 impl BatchedStream {
     pub fn new(stream: TlsStream<TcpStream>) -> Self {
-        let record = Vec::new();
-        Self(Arc::new(Mutex::new(BufferedSession { stream, record })))
+        Self(Arc::new(Mutex::new(BufferedSession {
+            stream,
+            record: Vec::new(),
+            read_bytes: 0,
+        })))
     }
 
     /// Makes the threads of `runtime` wait for the socket's events, so that no other thread has to wake
@@ -73,7 +82,9 @@ impl BatchedStream {
     pub async fn drive_connection(self, mut connection: impl Future + Unpin) {
         std::future::poll_fn(|context| {
             let state = Pin::new(&mut connection).poll(context);
-            match self.0.lock().poll_flush(context) {
+            let mut session = self.0.lock();
+            session.read_bytes = 0;
+            match session.poll_flush(context) {
                 Poll::Ready(Err(_)) => Poll::Ready(()),
                 _ => state.map(drop),
             }
@@ -88,7 +99,14 @@ impl AsyncRead for BatchedStream {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0.lock().stream).poll_read(context, buffer)
+        let (mut session, initial_length) = (self.0.lock(), buffer.filled().len());
+        if session.read_bytes >= MAX_READ_BYTES_PER_POLL {
+            context.waker().wake_by_ref();
+            return Poll::Pending;
+        }
+        let result = Pin::new(&mut session.stream).poll_read(context, buffer);
+        session.read_bytes += buffer.filled().len() - initial_length;
+        result
     }
 }
 
@@ -112,7 +130,12 @@ impl AsyncWrite for BatchedStream {
         }
         let record = &mut session.record;
         let initial_length = record.len();
-        record.reserve_exact(RECORD_BYTES - initial_length);
+        let byte_count: usize = slices.iter().map(|slice| slice.len()).sum();
+        // A lone response gets a small allocation, which costs much less.
+        record.reserve_exact(match initial_length {
+            0 => byte_count.min(RECORD_BYTES),
+            _ => RECORD_BYTES - initial_length,
+        });
         for slice in slices {
             record.extend_from_slice(&slice[..slice.len().min(RECORD_BYTES - record.len())]);
         }

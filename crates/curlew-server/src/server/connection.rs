@@ -61,10 +61,13 @@ const REFLECTION_CALL_BYTES: usize = 64 << 10;
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(20);
 /// Most open calls on one connection.
 const MAX_STREAM_COUNT: u32 = 4096;
-/// HTTP/2 receive window of a call and of a connection. It fits the largest request.
-const RECEIVE_WINDOW_BYTES: u32 = 2 << 20;
+/// HTTP/2 receive window of a call. It fits the largest request.
+const CALL_WINDOW_BYTES: u32 = 2 << 20;
+/// A call whose handler does not read leaves as much to the others.
+const CONNECTION_WINDOW_BYTES: u32 = 2 * CALL_WINDOW_BYTES;
 // h2 charges each unread small frame up to 256 bytes, and closes the connection at half the window.
-const _: () = assert!(MAX_STREAM_COUNT * 256 <= RECEIVE_WINDOW_BYTES / 2);
+// A unary call has one such frame, and `BatchedStream` bounds those of a streaming call.
+const _: () = assert!(MAX_STREAM_COUNT * 256 <= CONNECTION_WINDOW_BYTES / 4);
 /// Unsent bytes at which HTTP/2 (per call) and the kernel (per connection) stop taking more. Data
 /// that waits there cannot be merged with later deltas.
 const MAX_UNSENT_BYTES: u32 = 64 << 10;
@@ -191,8 +194,8 @@ impl Acceptor {
             .max_concurrent_streams(MAX_STREAM_COUNT)
             // A client that fails over cancels all its calls at once.
             .max_pending_accept_reset_streams(MAX_STREAM_COUNT as usize)
-            .initial_stream_window_size(RECEIVE_WINDOW_BYTES)
-            .initial_connection_window_size(RECEIVE_WINDOW_BYTES)
+            .initial_stream_window_size(CALL_WINDOW_BYTES)
+            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
             .max_send_buf_size(MAX_UNSENT_BYTES as usize)
             .serve_connection(TokioIo::new(stream.clone()), service);
         let mut connection = Box::pin(
@@ -284,6 +287,7 @@ impl Executor {
         };
         let unsent_bytes = (!is_administrative && path != SUBSCRIBE_PATH)
             .then(|| Arc::clone(&caller.response_bytes));
+        let backlog = (path == SUBSCRIBE_PATH).then(Arc::default);
         let buffer_charge = is_reflection.then(|| caller.charge_response(REFLECTION_CALL_BYTES));
         let _buffer_charge = buffer_charge.transpose()?;
         let header_bytes = (request.headers().iter())
@@ -312,6 +316,7 @@ impl Executor {
                 peer,
                 call,
                 unsent_bytes,
+                backlog,
                 _buffer_charge,
             };
             body.limit_status_message(&mut parts.headers);

@@ -2,52 +2,117 @@
 //!
 //! A generated service keeps the allocations of its largest request and response until the call ends.
 
-use std::future::ready;
-
-use curlew_rpc::transport::SmallBufferCodec;
-use futures::stream::{self, BoxStream};
-use futures::{Stream, StreamExt, TryStreamExt};
-use http_body_util::{BodyExt, BodyStream, Full, StreamBody};
+use bytes::Bytes;
+use futures::{Stream, StreamExt, stream};
+use http_body_util::{BodyExt, StreamBody};
 use hyper::Response;
-use hyper::header::CONTENT_TYPE;
+use hyper::body::Frame;
+use hyper::header::{CONTENT_TYPE, HeaderMap};
 use prost::Message;
+use tonic::Status;
 use tonic::body::Body;
-use tonic::codec::{Codec, EncodeBody};
 use tonic::metadata::GRPC_CONTENT_TYPE;
-use tonic::{Status, Streaming};
+
+use super::request_body::{MESSAGE_HEADER_BYTES, check_message_length};
 
 /// `body` must be a request of a [`super::GrpcServer`], in which each frame is one message.
-pub fn decode_messages<T: Message + Default + 'static>(
+pub fn decode_messages<T: Message + Default>(
     body: Body,
     max_message_bytes: usize,
-) -> BoxStream<'static, Result<T, Status>> {
-    let decode_frame = move |frame| {
-        let decoder = SmallBufferCodec::<(), T>::default().decoder();
-        Streaming::new_request(decoder, Full::new(frame), None, Some(max_message_bytes))
-    };
-    body.into_data_stream()
-        .map_ok(decode_frame)
-        .try_flatten()
-        .boxed()
+) -> impl Stream<Item = Result<T, Status>> + Unpin {
+    (body.into_data_stream()).map(move |frame| decode_message(&frame?, max_message_bytes))
+}
+
+fn decode_message<T: Message + Default>(
+    frame: &[u8],
+    max_message_bytes: usize,
+) -> Result<T, Status> {
+    if let flag @ 1.. = frame[0] {
+        let message = format!("the compression flag of a message is {flag}, expected 0");
+        return Err(Status::internal(message));
+    }
+    check_message_length(frame.len() - MESSAGE_HEADER_BYTES, max_message_bytes)?;
+    // Decoding a slice copies the fields. They would otherwise keep the whole frame allocated.
+    T::decode(&frame[MESSAGE_HEADER_BYTES..]).map_err(|error| Status::internal(error.to_string()))
 }
 
 /// The response ends with the first error of `messages`, or else with the status `OK`.
 pub fn encode_messages<T: Message + 'static>(
     messages: impl Stream<Item = Result<T, Status>> + Send + 'static,
 ) -> Response<Body> {
-    let encode_item = |item: Result<T, Status>| {
-        let encoder = SmallBufferCodec::<T, ()>::default().encoder();
-        let (is_last, source) = (item.is_err(), stream::once(ready(item)));
-        // Only a server's body has trailers, after which HTTP/2 polls no further frame.
-        BodyStream::new(match is_last {
-            true => EncodeBody::new_server(encoder, source, None, Default::default(), None),
-            false => EncodeBody::new_client(encoder, source, None, None),
-        })
-    };
-    let items = messages.chain(stream::once(ready(Err(Status::ok("")))));
-    let mut response = Response::new(Body::new(StreamBody::new(items.flat_map(encode_item))));
+    let items = messages.chain(stream::once(async { Err(Status::ok("")) }));
+    let mut response = Response::new(Body::new(StreamBody::new(items.map(encode_item))));
     response
         .headers_mut()
         .insert(CONTENT_TYPE, GRPC_CONTENT_TYPE);
     response
+}
+
+/// HTTP/2 polls no further frame after the trailers of a status.
+fn encode_item(item: Result<impl Message, Status>) -> Result<Frame<Bytes>, Status> {
+    match item {
+        Ok(message) => {
+            let length = message.encoded_len();
+            let mut bytes = Vec::with_capacity(MESSAGE_HEADER_BYTES + length);
+            bytes.push(0);
+            bytes.extend((length as u32).to_be_bytes());
+            message.encode(&mut bytes).expect("a Vec has no limit");
+            Ok(Frame::data(bytes.into()))
+        }
+        Err(status) => {
+            let mut trailers = HeaderMap::new();
+            status.add_header(&mut trailers)?;
+            Ok(Frame::trailers(trailers))
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use curlew_rpc::proto::TaggedBytes;
+    use curlew_rpc::transport::SmallBufferCodec;
+    use futures::TryStreamExt;
+    use hyper::StatusCode;
+    use tonic::codec::Codec;
+    use tonic::{Code, Streaming};
+
+    use super::*;
+
+    fn build_message(length: usize) -> TaggedBytes {
+        TaggedBytes {
+            bytes: vec![7; length].into(),
+            ..Default::default()
+        }
+    }
+
+    #[tokio::test]
+    async fn encode_messages_and_status_for_tonic() {
+        let messages = [0, 300].map(build_message);
+        for code in [None, Some(Code::Unavailable)] {
+            let error = code.map(|code| Err(Status::new(code, "reason")));
+            let items = messages.clone().map(Ok).into_iter().chain(error);
+            let body = encode_messages(stream::iter(items)).into_body();
+            let decoder = SmallBufferCodec::<(), TaggedBytes>::default().decoder();
+            let mut response = Streaming::new_response(decoder, body, StatusCode::OK, None, None);
+            for message in &messages {
+                assert_eq!(response.try_next().await.unwrap().as_ref(), Some(message));
+            }
+            let result = response.try_next().await.map_err(|status| status.code());
+            assert_eq!(result, code.map_or(Ok(None), Err));
+        }
+    }
+
+    #[test]
+    fn refuse_compressed_oversized_and_malformed_messages() {
+        let frame = encode_item(Ok(build_message(8))).unwrap();
+        let frame = frame.into_data().unwrap();
+        let decode_frame = |bytes: &[u8], max_message_bytes| {
+            decode_message::<TaggedBytes>(bytes, max_message_bytes).map_err(|status| status.code())
+        };
+        assert_eq!(decode_frame(&frame, 10), Ok(build_message(8)));
+        assert_eq!(decode_frame(&frame, 9), Err(Code::OutOfRange));
+        assert_eq!(decode_frame(&frame[..10], 10), Err(Code::Internal));
+        let compressed = [&[1], &frame[1..]].concat();
+        assert_eq!(decode_frame(&compressed, 10), Err(Code::Internal));
+    }
 }

@@ -8,6 +8,8 @@ mod caller;
 mod connection;
 mod delta_cache;
 mod feed;
+#[cfg(test)]
+mod flow_control_tests;
 mod handshake;
 mod health;
 mod message_stream;

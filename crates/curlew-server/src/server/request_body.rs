@@ -17,7 +17,7 @@ use tonic::body::Body;
 use crate::limits::Charge;
 
 /// A gRPC message starts with a flag byte and a 32-bit length.
-const MESSAGE_HEADER_BYTES: usize = 5;
+pub(super) const MESSAGE_HEADER_BYTES: usize = 5;
 /// No service takes a longer message from a client that is not an administrator.
 pub(super) const MAX_MESSAGE_BYTES: usize = 2 << 20;
 /// The one exception. It fits the largest plan with its signatures.
@@ -56,6 +56,8 @@ impl MessageReader {
 
     /// For a call whose handler may stop reading. Also returns the task that moves messages from
     /// HTTP/2 to a queue, in which each stays charged until the handler takes it.
+    ///
+    /// The task does not yield before it has taken all that the connection has read in one poll.
     pub fn into_queued_body(mut self) -> (Body, impl Future<Output = ()>) {
         let (sender, mut receiver) = mpsc::unbounded_channel();
         let task = async move {
@@ -64,7 +66,6 @@ impl MessageReader {
                     let mut charge = self.charge.lock().split_amount(message.len());
                     charge.add_amount(MESSAGE_OVERHEAD_BYTES)?;
                     sender.send(Ok((message, charge))).ok();
-                    tokio::task::coop::consume_budget().await;
                 }
                 Ok::<_, Status>(())
             };
@@ -80,7 +81,7 @@ impl MessageReader {
     }
 
     async fn read_message(&mut self) -> Result<Option<Bytes>, Status> {
-        if let Some(message) = self.take_message()? {
+        if let Some(message) = self.take_message(false)? {
             return Ok(Some(message));
         }
         // Frees the allocation of earlier messages.
@@ -92,31 +93,39 @@ impl MessageReader {
                     false => Err(Status::internal("the request ends inside a message")),
                 };
             };
+            let is_new_buffer = self.buffer.is_empty();
             if let Some(data) = frame.data_ref() {
                 self.charge.lock().add_amount(data.len())?;
                 self.buffer.extend_from_slice(data);
             }
-            if let Some(message) = self.take_message()? {
+            if let Some(message) = self.take_message(is_new_buffer)? {
                 return Ok(Some(message));
             }
         }
     }
 
-    fn take_message(&mut self) -> Result<Option<Bytes>, Status> {
+    fn take_message(&mut self, is_new_buffer: bool) -> Result<Option<Bytes>, Status> {
         let Some([_, length @ ..]) = self.buffer.first_chunk::<MESSAGE_HEADER_BYTES>() else {
             return Ok(None);
         };
         let length = u32::from_be_bytes(*length) as usize;
-        if length > self.max_message_bytes {
-            return Err(Status::out_of_range(format!(
-                "message length is {length}, expected at most {}",
-                self.max_message_bytes
-            )));
-        }
+        check_message_length(length, self.max_message_bytes)?;
         let end = MESSAGE_HEADER_BYTES + length;
+        // A message that came as one frame needs no second copy.
+        if self.buffer.len() == end && is_new_buffer {
+            return Ok(Some(std::mem::take(&mut self.buffer).freeze()));
+        }
         let message = self.buffer.get(..end).map(Bytes::copy_from_slice);
         Ok(message.inspect(|_| self.buffer.advance(end)))
     }
+}
+
+pub(super) fn check_message_length(length: usize, max_length: usize) -> Result<(), Status> {
+    if length > max_length {
+        let message = format!("message length is {length}, expected at most {max_length}");
+        return Err(Status::out_of_range(message));
+    }
+    Ok(())
 }
 
 fn build_body(messages: impl Stream<Item = Result<Bytes, Status>> + Send + 'static) -> Body {

@@ -54,17 +54,25 @@ struct OperatorSpecification {
     next_hop_scopes: Option<Vec<Prefix>>,
 }
 
+/// Which tombstones an epoch change removes. The requests of their epochs expire.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Collection {
+    /// Those from before the ending epoch, so that the requests in flight stay valid.
+    Lagging,
+    Complete,
+}
+
 /// What a cluster file has beyond its specification.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct PlanOptions {
-    pub collects_tombstones: bool,
+    pub collection: Option<Collection>,
     pub format_version: Option<u32>,
 }
 
 impl PlanOptions {
     pub(crate) fn contains_change(&self, change: &FileChange) -> bool {
         match change.field.as_str() {
-            "minimum_request_epoch" => self.collects_tombstones,
+            "minimum_request_epoch" | "lagging_collection_epoch" => self.collection.is_some(),
             "format_version" => self.format_version.is_some(),
             _ => false,
         }
@@ -115,8 +123,13 @@ fn assemble_specification(
             .check_next_format_version(&file)
             .map_err(build_input_error)?;
     }
-    if options.collects_tombstones {
-        file.minimum_request_epoch = file.epoch;
+    match options.collection {
+        Some(Collection::Complete) => file.minimum_request_epoch = file.epoch,
+        Some(Collection::Lagging) => {
+            (file.minimum_request_epoch, file.lagging_collection_epoch) =
+                (file.epoch - 1, file.epoch);
+        }
+        None => {}
     }
     file.check_contents().map_err(build_input_error)?;
     Ok(file)
@@ -174,6 +187,7 @@ fn build_first_epoch(
         previous_hash: None,
         starting_root: Table::default().get_root(),
         minimum_request_epoch: 1,
+        lagging_collection_epoch: 0,
         max_entry_count: specification
             .max_entry_count
             .unwrap_or(DEFAULT_MAX_ENTRY_COUNT),
@@ -271,6 +285,7 @@ fn build_plan(mut file: ClusterFile, current: &Cluster) -> ClusterFile {
         epoch: current.get_epoch() + 1,
         previous_hash: Some(current.get_hash()),
         minimum_request_epoch: current.get_file().minimum_request_epoch,
+        lagging_collection_epoch: current.get_file().lagging_collection_epoch,
         ..file.to_plan()
     }
 }

@@ -10,10 +10,10 @@ mod keys;
 mod sign;
 
 pub use administrator::Administrator;
-pub use assemble::{PlanOptions, assemble_cluster};
+pub use assemble::{Collection, PlanOptions, assemble_cluster};
 pub use change::{
     ChangeRequest, NodeSection, OperatorSection, PlannedChange, SpecificationEdit,
-    fetch_newest_cluster, get_plan_path,
+    fetch_newest_cluster, get_plan_path, read_pending_plan,
 };
 pub use epoch::{EpochChange, EpochChangeOptions};
 pub use error::{Error, build_input_error};

@@ -10,7 +10,7 @@ use curlew_client::{RouteChange, VersionTag};
 use curlew_table::{Entry, Prefix, Route, Table};
 use curlew_types::{Cluster, Header, OperatorId, View, WireCertificate};
 
-use crate::rollback::{find_rollbacks, get_collection_epoch};
+use crate::rollback::{find_rollbacks, get_collection_epoch, has_collection_between};
 use crate::segment::Step;
 use crate::{Archive, Coverage, Error, Gap, Result, Time};
 
@@ -249,8 +249,7 @@ impl<'a> Planner<'a> {
         let is_in_period = self.selection.until.is_none_or(|until| time <= until);
         let may_be_in_period =
             is_in_period || gap.is_some_and(|gap| Some(gap.start) < self.selection.until);
-        let has_collection =
-            get_collection_epoch(self.cluster, header) > Some(previous_header.height.epoch);
+        let has_collection = has_collection_between(self.cluster, &previous_header, header);
         let rollbacks = find_rollbacks(
             self.cluster,
             (&previous_header, &previous_table),

@@ -16,7 +16,7 @@ pub(crate) fn find_rollbacks(
         return prefixes;
     }
     let collection_epoch = get_collection_epoch(cluster, previous_header);
-    let has_collection = get_collection_epoch(cluster, header) > collection_epoch;
+    let has_collection = has_collection_between(cluster, previous_header, header);
     for prefix in table.list_changed_prefixes(previous_table) {
         let is_rollback = match (previous_table.get_entry(&prefix), table.get_entry(&prefix)) {
             (Some(previous), None) if has_collection => {
@@ -35,7 +35,12 @@ pub(crate) fn find_rollbacks(
     prefixes
 }
 
-/// Returns the last epoch up to that of `header` that began with a tombstone collection.
+pub(crate) fn has_collection_between(cluster: &Cluster, earlier: &Header, later: &Header) -> bool {
+    let file = cluster.select_epoch(later.cluster_hash).get_file();
+    earlier.height.epoch < file.get_minimum_table_epoch()
+}
+
+/// Returns the epoch below which the table of `header` holds no tombstone, if any has been collected.
 pub(crate) fn get_collection_epoch(cluster: &Cluster, header: &Header) -> Option<u64> {
     let file = cluster.select_epoch(header.cluster_hash).get_file();
     Some(file.minimum_request_epoch).filter(|epoch| *epoch > 1)

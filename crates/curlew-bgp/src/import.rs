@@ -314,13 +314,9 @@ impl Importer {
             // A tombstone would take an entry, and cancel no recorded request. Until the refused
             // requests expire, the claim covers one that a node has admitted nevertheless.
             Action::Submit(None) if current.is_none() && !writer.has_undecided_update(&prefix) => {
-                let minimum_epoch = writer
-                    .get_client()
-                    .get_cluster()
-                    .get_file()
-                    .minimum_request_epoch;
-                if (1..minimum_epoch).contains(&claim.highest_rank.0)
-                    && minimum_epoch <= view.get_height().epoch
+                let file = writer.get_client().get_cluster().get_file();
+                if (1..file.minimum_request_epoch).contains(&claim.highest_rank.0)
+                    && file.get_minimum_table_epoch() <= view.get_height().epoch
                 {
                     claims.set_claim(prefix, claim.with_expired_requests());
                 } else {

@@ -6,8 +6,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use curlew_protocol::{Action, Event, Role, StateMachine};
-use curlew_types::{Adoption, Change, Decided};
+use curlew_types::Decided;
 
+use crate::epoch_link::{EpochLink, link_epochs};
 use crate::handover::Handover;
 use crate::jobs::JobThreads;
 use crate::mesh::Mesh;
@@ -25,6 +26,7 @@ pub(crate) struct Driver {
     pub storage: StorageThread,
     pub jobs: JobThreads,
     pub shared: Arc<Shared>,
+    pub epoch_link: Option<EpochLink>,
 }
 
 impl Driver {
@@ -40,24 +42,9 @@ impl Driver {
             is_lost: status.role == Role::Lost,
             previous_view: status.previous_view,
             rate_limits: status.rate_limits,
+            collection: None,
         };
         (self.storage.stop(), handover, self.mesh)
-    }
-
-    /// Links an epoch's first view to the last one of the previous epoch, which spares each
-    /// subscriber a table transfer. A delta cannot express a tombstone collection.
-    fn link_epochs(&self, adoption: Adoption) -> Adoption {
-        let view = &adoption.view;
-        let joinable_epochs =
-            self.shared.cluster.get_file().minimum_request_epoch..view.get_height().epoch;
-        match self.shared.publisher.get_view() {
-            Some(previous) if joinable_epochs.contains(&previous.get_height().epoch) => Adoption {
-                base: previous.get_height(),
-                change: Change::Delta(Arc::new(view.get_table().diff(previous.get_table()))),
-                ..adoption
-            },
-            _ => adoption,
-        }
     }
 
     fn process_events(&mut self) {
@@ -144,7 +131,15 @@ impl Driver {
                 let lag = self.shared.get_status().protocol.timestamp_lag;
                 (self.shared.metrics.writes).record_view(latency.saturating_sub(lag));
                 self.storage.publish(&adoption.view);
-                self.shared.publisher.publish(self.link_epochs(adoption));
+                let Shared {
+                    publisher, cluster, ..
+                } = &*self.shared;
+                publisher.publish(link_epochs(
+                    adoption,
+                    publisher.get_view(),
+                    &mut self.epoch_link,
+                    cluster,
+                ));
             }
             Action::Reply {
                 request_ids,

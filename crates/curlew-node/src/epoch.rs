@@ -21,6 +21,7 @@ use tokio::sync::broadcast;
 use crate::api::{ApiServer, EpochsService, Participant, PendingReplies};
 use crate::clock::Clock;
 use crate::driver::Driver;
+use crate::epoch_link::EpochLink;
 use crate::epoch_poller::{EpochPoller, POLL_INTERVAL};
 use crate::handover::Handover;
 use crate::inbox::Inbox;
@@ -100,6 +101,8 @@ pub(crate) struct Host {
     pub initial_epoch: u64,
     /// Between two epochs, what the node had open as a member of the first.
     pub connections: Option<Connections>,
+    /// Between two epochs, the link for the first view of the second.
+    pub epoch_link: Option<EpochLink>,
 }
 
 impl Host {
@@ -150,7 +153,7 @@ impl Host {
         let shared = driver.shared.clone();
         let driver_thread = spawn_thread("protocol", move || Ok(driver.run()))?;
         let epochs = self.build_service(&cluster, &keys, Participant::Member(shared.clone()));
-        let has_ended = epochs.has_ended.clone();
+        let (has_ended, collection) = (epochs.has_ended.clone(), epochs.collection.clone());
         let api_server = match api_server {
             Some(mut api_server) => {
                 api_server.enter_epoch(epochs)?;
@@ -161,7 +164,7 @@ impl Host {
         let connector = self.build_poller(&cluster, &keys)?.connector;
         let runtime = self.start_http(http::build_router(shared.clone(), connector))?;
         let epoch = cluster.get_epoch();
-        if epoch > 1 && cluster.get_file().minimum_request_epoch == epoch {
+        if epoch > 1 && cluster.get_file().get_minimum_table_epoch() == epoch {
             runtime.spawn(release_collected_memory(self.publisher.clone(), epoch));
         }
         let poller = self.build_poller(&cluster, &keys)?;
@@ -194,8 +197,10 @@ impl Host {
             std::thread::sleep(handed_over_at.saturating_duration_since(Instant::now()));
         }
         shared.inbox.close();
-        let (storage, handover, mesh) = driver_thread.join().expect("a panic stops the process");
+        let (storage, mut handover, mesh) =
+            driver_thread.join().expect("a panic stops the process");
         *has_ended.lock() = true;
+        handover.collection = collection.lock().take();
         self.connections = Some(Connections {
             identity_key,
             api_server,
@@ -237,6 +242,7 @@ impl Host {
                     previous_view: None,
                     is_lost: true,
                     rate_limits: Default::default(),
+                    collection: None,
                 },
             )
         }))
@@ -257,6 +263,7 @@ impl Host {
             chain: self.chain.clone(),
             pinned_table: Arc::default(),
             has_ended: Arc::default(),
+            collection: Arc::default(),
         }
     }
 
@@ -295,7 +302,7 @@ impl Host {
     }
 
     fn build_driver(
-        &self,
+        &mut self,
         cluster: Arc<Cluster>,
         node: NodeIndex,
         keys: &NodeKeys,
@@ -371,6 +378,7 @@ impl Host {
             storage,
             jobs,
             shared,
+            epoch_link: self.epoch_link.take(),
         })
     }
 }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use curlew_protocol::{Deficits, DurableState, EpochChange, LogRecord, RateLimitState};
 use curlew_storage::files;
-use curlew_table::{Delta, Table};
+use curlew_table::{Delta, PreparedCollection, Table};
 use curlew_types::frame::{FileFormat, Framing, HeaderError};
 use curlew_types::{
     Author, BootNonce, Cluster, ClusterFile, Decided, Hash, NodeIndex, Request, StartingTable, View,
@@ -105,6 +105,15 @@ pub struct Handover {
     pub pending: Vec<Request>,
     pub is_lost: bool,
     pub rate_limits: RateLimitState,
+    /// From the last plan that the node has accepted.
+    pub collection: Option<PreparedCollection>,
+}
+
+/// The result of [`Handover::enter_epoch`].
+pub struct EnteredEpoch {
+    pub state: DurableState,
+    /// The starting table with the tombstones that the epoch has collected, if the node has stored it.
+    pub sealed_table: Option<Table>,
 }
 
 impl Handover {
@@ -116,25 +125,27 @@ impl Handover {
             pending: state.pending.clone(),
             is_lost: state.is_lost,
             rate_limits: state.rate_limits.clone(),
+            collection: None,
         }
     }
 
     /// Returns the record that enters the epoch of `cluster` as `node`, and the resulting state.
     /// Without the starting table, the node keeps a part of it, which shortens its fetch.
     fn build_epoch_record(
-        &self,
+        &mut self,
         stored: Vec<StoredStart>,
+        has_unfinished_snapshot: bool,
         cluster: &Cluster,
         node: Option<NodeIndex>,
-    ) -> (LogRecord, DurableState) {
+    ) -> (LogRecord, EnteredEpoch) {
         let ClusterFile {
             starting_root,
             minimum_request_epoch,
             ..
         } = *cluster.get_file();
         let previous = cluster.select_epoch(self.cluster_hash).get_file();
-        let raised_epoch =
-            Some(minimum_request_epoch).filter(|epoch| *epoch > previous.minimum_request_epoch);
+        let raised_epoch = Some(minimum_request_epoch)
+            .filter(|_| previous.epoch < cluster.get_file().get_minimum_table_epoch());
         // A named disk is the member's first in this epoch, like a genesis disk.
         let is_named = |node| {
             stored
@@ -142,35 +153,45 @@ impl Handover {
                 .any(|stored| cluster.get_node(node).boot_nonce == Some(stored.boot_nonce))
         };
         let is_lost = node.is_none_or(|node| self.is_lost && !is_named(node));
-        let complete = stored
-            .into_iter()
-            .rev()
-            .map(|stored| {
-                let sealed_table = self.decided.get_table().join_delta(&stored.delta);
-                let (change, table) = build_change(&sealed_table, stored.delta, raised_epoch);
-                (change, table, sealed_table)
-            })
-            .find(|(_, table, _)| table.get_root() == starting_root);
-        let (change, table, sealed_table) = complete.unwrap_or_else(|| {
-            let (change, table) = match raised_epoch {
-                Some(_) => (EpochChange::Discard, Table::default()),
-                None => build_change(self.decided.get_table(), Delta::default(), None),
-            };
-            (change, table.clone(), table)
+        let complete = stored.into_iter().rev().find_map(|stored| {
+            let sealed_table = self.decided.get_table().join_delta(&stored.delta);
+            let table = collect_tombstones(&sealed_table, raised_epoch, &mut self.collection);
+            (table.get_root() == starting_root).then_some((stored.delta, sealed_table, table))
         });
+        let (change, sealed_table, table) = match complete {
+            Some((delta, sealed_table, table)) => {
+                let tables = has_unfinished_snapshot.then_some((&sealed_table, &table));
+                (
+                    build_change(delta, raised_epoch, tables),
+                    Some(sealed_table),
+                    table,
+                )
+            }
+            None if raised_epoch.is_some() => (EpochChange::Discard, None, Table::default()),
+            None => {
+                let change = build_change(Delta::default(), None, None);
+                (change, None, self.decided.get_table().clone())
+            }
+        };
         let record = LogRecord::Epoch {
             cluster_hash: cluster.get_hash(),
             change,
             is_lost,
         };
         let state = DurableState {
-            rate_limits: self.convert_deficits(cluster, &sealed_table),
+            rate_limits: self.convert_deficits(cluster, sealed_table.as_ref().unwrap_or(&table)),
             previous_view: (self.decided.get_view().or(self.previous_view.as_ref()))
                 .filter(|_| !self.is_lost)
                 .cloned(),
             ..DurableState::new_epoch(cluster, table, is_lost)
         };
-        (record, state)
+        (
+            record,
+            EnteredEpoch {
+                state,
+                sealed_table,
+            },
+        )
     }
 
     /// Adds the pending requests that the seal has decided to the deficits. `table` is its result,
@@ -226,11 +247,11 @@ impl Handover {
 
     /// Durably enters the epoch of `cluster` as `node`.
     pub fn enter_epoch(
-        self,
+        mut self,
         storage: &mut Storage,
         cluster: &Cluster,
         node: Option<NodeIndex>,
-    ) -> storage::Result<DurableState> {
+    ) -> storage::Result<EnteredEpoch> {
         let disk = storage.get_disk().clone();
         let previous = cluster.select_epoch(self.cluster_hash).get_file();
         let (mut stored, mut file_names) = (Vec::new(), Vec::new());
@@ -240,7 +261,9 @@ impl Handover {
                 file_names.push(name);
             }
         }
-        let (record, state) = self.build_epoch_record(stored, cluster, node);
+        let (record, entered) =
+            self.build_epoch_record(stored, storage.has_unfinished_snapshot(), cluster, node);
+        let state = &entered.state;
         if node.is_some() && state.decided.get_height() < cluster.get_starting_height() {
             let requests = self.pending.iter().map(|request| &**request);
             previous_view::save_view(&*disk, &StartingTable::new(self.decided, requests))?;
@@ -260,31 +283,40 @@ impl Handover {
             height = %state.decided.get_height(),
             "entered a new epoch"
         );
-        Ok(state)
+        Ok(entered)
     }
 }
 
-/// Returns the change that joins `delta` and collects tombstones, and its result. `table` holds `delta`.
-fn build_change(
+/// Returns `table` without the tombstones below `minimum_request_epoch`, if there is one.
+pub(crate) fn collect_tombstones(
     table: &Table,
+    minimum_request_epoch: Option<u64>,
+    prepared: &mut Option<PreparedCollection>,
+) -> Table {
+    match (minimum_request_epoch, prepared) {
+        (None, _) => table.clone(),
+        (Some(epoch), Some(prepared)) if prepared.get_minimum_epoch() == epoch => {
+            prepared.collect_from(table)
+        }
+        (Some(epoch), _) => table.remove_tombstones(epoch),
+    }
+}
+
+/// Returns the change that joins `delta` and collects tombstones. An unfinished snapshot will lack
+/// those, while its log may still hold announcements that they superseded. So if there is one,
+/// `snapshot_tables` are the tables before and after the collection, and the change repeats them.
+fn build_change(
     mut delta: Delta,
     minimum_request_epoch: Option<u64>,
-) -> (EpochChange, Table) {
-    let mut table = table.clone();
-    if let Some(epoch) = minimum_request_epoch {
-        let collected = table.remove_tombstones(epoch);
-        // An unfinished snapshot will lack these tombstones, while its log may still hold
-        // announcements that they superseded.
-        delta = delta.merge(&table.diff(&collected));
-        table = collected;
+    snapshot_tables: Option<(&Table, &Table)>,
+) -> EpochChange {
+    if let Some((sealed_table, collected_table)) = snapshot_tables {
+        delta = delta.merge(&sealed_table.diff(collected_table));
     }
-    (
-        EpochChange::Join {
-            delta: Arc::new(delta),
-            minimum_request_epoch,
-        },
-        table,
-    )
+    EpochChange::Join {
+        delta: Arc::new(delta),
+        minimum_request_epoch,
+    }
 }
 
 #[cfg(test)]
@@ -304,8 +336,10 @@ mod tests {
             };
             Table::from_iter([Record::Route("192.0.2.0/24".parse().unwrap(), entry)])
         };
-        let (change, starting_table) =
-            build_change(&build_table(2, None), Delta::default(), Some(2));
+        let sealed_table = build_table(2, None);
+        let starting_table = collect_tombstones(&sealed_table, Some(2), &mut None);
+        let tables = Some((&sealed_table, &starting_table));
+        let change = build_change(Delta::default(), Some(2), tables);
         assert_eq!(starting_table.get_entry_count(), 0);
         let replayed = build_table(1, Some(Route::new(&[[192, 0, 2, 1].into()], 0).unwrap()));
         assert_eq!(

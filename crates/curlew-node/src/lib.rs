@@ -5,6 +5,7 @@ mod clock;
 mod config;
 mod driver;
 mod epoch;
+mod epoch_link;
 mod epoch_poller;
 mod error;
 pub mod handover;

@@ -11,6 +11,7 @@ use curlew_server::{ConnectionLimits, ViewPublisher};
 use curlew_types::{Cluster, View};
 
 use crate::epoch::{Host, StopSignals};
+use crate::epoch_link::EpochLink;
 use crate::handover::Handover;
 use crate::mesh::address::bind_peer_socket;
 use crate::metrics::Metrics;
@@ -101,6 +102,7 @@ pub fn run_node_with(config: NodeConfig, hooks: Hooks) -> Result<(), Error> {
         publisher: ViewPublisher::new(),
         boot_nonce: rand::random(),
         connections: None,
+        epoch_link: None,
     };
     let (mut storage, mut state) = loop {
         let result = open_storage(directory, &host.chain.get_newest());
@@ -132,14 +134,17 @@ pub fn run_node_with(config: NodeConfig, hooks: Hooks) -> Result<(), Error> {
             &mut storage,
             &cluster,
             membership.node,
-        )?;
+        )?
+        .state;
     }
     while let Some((stopped_storage, handover)) =
         host.run_epoch(cluster, membership, storage, state)?
     {
         (storage, cluster) = (stopped_storage, host.chain.get_newest());
         membership = Membership::load(&config.key_file, &cluster)?;
-        state = enter_epoch(handover, &mut storage, &cluster, membership.node)?;
+        let entered = enter_epoch(handover, &mut storage, &cluster, membership.node)?;
+        host.epoch_link = EpochLink::new(host.publisher.get_view(), &entered, &cluster);
+        state = entered.state;
         // Only an epoch that has ended before its first publication leaves that to the next.
         state
             .previous_view

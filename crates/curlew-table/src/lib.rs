@@ -5,6 +5,7 @@
 mod block;
 mod buckets;
 mod chunk;
+mod collection;
 mod compression;
 mod delta;
 mod delta_stream;
@@ -30,6 +31,7 @@ mod table;
 mod version;
 
 pub use chunk::{Chunk, ChunkQuery, MAX_CHUNK_BYTES, MAX_CHUNK_RECORD_COUNT, VerifiedChunk};
+pub use collection::PreparedCollection;
 pub use delta::Delta;
 pub use error::{Error, Result};
 pub use hash::Hash;

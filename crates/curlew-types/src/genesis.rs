@@ -145,6 +145,7 @@ pub fn generate_cluster(spec: &Spec, rng: &mut impl CryptoRng) -> Result<Generat
         previous_hash: None,
         starting_root: Table::default().get_root(),
         minimum_request_epoch: 1,
+        lagging_collection_epoch: 0,
         max_entry_count: spec.max_entry_count,
         regions: spec.regions.iter().take(spec.node_count).cloned().collect(),
         client_ca_certificates: spec.client_ca_certificates.clone(),

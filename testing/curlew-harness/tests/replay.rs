@@ -37,10 +37,12 @@ fn run_replay(node_count: usize, duration_s: u32, faults: Value) -> Value {
     assert_eq!(report["failed_count"], 0);
     // The operator that an epoch change revokes has announced one more prefix.
     let has_epoch_change = faults.to_string().contains("change_epoch");
-    assert_eq!(
-        report["checked_final_entry_count"],
-        2000 + u64::from(has_epoch_change)
-    );
+    let entry_count = report["checked_final_entry_count"].as_u64().unwrap();
+    if faults.to_string().contains("collect_tombstones") {
+        assert!((1900..2000).contains(&entry_count), "{entry_count}");
+    } else {
+        assert_eq!(entry_count, 2000 + u64::from(has_epoch_change));
+    }
     assert_positive(&report, "checked_read_count");
     assert_positive(&report, "refused_unauthorized_count");
     assert!(
@@ -244,4 +246,9 @@ fn replace_nodes_and_revoke_operator_with_and_without_byzantine_nodes() {
         assert_eq!(result["refused_operator"], 1001);
         assert_eq!(report["byzantine"].as_array().unwrap().len(), faulty_count);
     }
+}
+
+#[test]
+fn collect_tombstones_without_failed_update() {
+    run_replay(7, 20, json!([{"at_s": 3, "action": "collect_tombstones"}]));
 }

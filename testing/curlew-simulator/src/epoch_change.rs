@@ -25,6 +25,8 @@ pub struct EpochChange {
     /// The nodes whose index passes to a standby with an empty disk.
     pub replaced_nodes: NodeSet,
     pub collects_tombstones: bool,
+    /// The collection spares the tombstones and requests of the ending epoch.
+    pub is_lagging: bool,
     /// A new rate limit for all operators.
     pub max_updates_per_second: Option<u32>,
 }
@@ -47,7 +49,11 @@ impl Simulator {
             previous_hash: Some(cluster.get_hash()),
             ..cluster.get_file().to_plan()
         };
-        if change.collects_tombstones {
+        if change.collects_tombstones && change.is_lagging {
+            file.format_version = curlew_types::CLUSTER_FORMAT_VERSION;
+            (file.minimum_request_epoch, file.lagging_collection_epoch) =
+                (file.epoch - 1, file.epoch);
+        } else if change.collects_tombstones {
             file.minimum_request_epoch = file.epoch;
         }
         for operator in &mut file.operators {

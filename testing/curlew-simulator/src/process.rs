@@ -92,8 +92,9 @@ impl Process {
     ) -> storage::Result<(Storage, DurableState)> {
         let (mut storage, mut state) = Storage::open(self.disk.clone(), cluster, options)?;
         if state.cluster_hash != cluster.get_hash() {
-            state =
-                Handover::from_state(&state).enter_epoch(&mut storage, cluster, Some(self.node))?;
+            state = Handover::from_state(&state)
+                .enter_epoch(&mut storage, cluster, Some(self.node))?
+                .state;
         }
         Ok((storage, state))
     }

@@ -8,7 +8,7 @@ use anyhow::Context;
 use curlew_client::{Client, ViewWatch};
 use curlew_rpc::proto::{self, CertifiedDelta};
 use curlew_rpc::transport::Channel;
-use curlew_table::Table;
+use curlew_table::{PreparedCollection, Table};
 use curlew_types::{
     BootNonce, Cluster, ClusterFile, Decided, Height, NodeIndex, NodeSet, Seal, SealReplies,
     SealReply, SignedSealReply, StartingTable, compute_quorum, encode_borsh,
@@ -17,6 +17,7 @@ use curlew_types::{
 use futures::StreamExt;
 use futures::future::{join_all, try_join_all};
 use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
@@ -63,6 +64,8 @@ pub struct Coordinator {
     views: watch::Sender<Decided>,
     /// A member that already holds this table gets only the difference from it.
     base_table: Table,
+    /// Of a lagging collection, so that it adds little to the commit gap.
+    collection: Option<Mutex<PreparedCollection>>,
     /// The pending requests that the survey and earlier runs of a forced change have collected.
     collected_requests: RequestsByEpoch,
     is_forced: bool,
@@ -291,6 +294,7 @@ impl Coordinator {
             members,
             views,
             base_table: Table::default(),
+            collection: None,
             collected_requests,
             timeout: options.timeout,
             is_forced: options.is_forced,
@@ -339,6 +343,12 @@ impl Coordinator {
             plan: encode_borsh(&self.plan).into(),
             ..Default::default()
         };
+        let collection_task = (self.plan.get_raised_minimum_request_epoch())
+            .filter(|_| !self.plan.has_complete_collection())
+            .map(|epoch| {
+                let table = self.views.borrow().get_table().clone();
+                tokio::task::spawn_blocking(move || PreparedCollection::new(table, epoch))
+            });
         let checks = self.members.iter().zip(0..).map(|(member, node)| {
             let (mut client, request) = (
                 self.hosts[member.host_index].client.clone(),
@@ -401,6 +411,9 @@ impl Coordinator {
             self.check_quorum_without_lost_nodes()?;
         }
 
+        if let Some(task) = collection_task {
+            self.collection = Some(Mutex::new(task.await?));
+        }
         // The second pass sends what changed during the first.
         for _ in 0..2 {
             let decided = self.views.borrow().clone();
@@ -486,7 +499,10 @@ impl Coordinator {
             pending,
             table,
         } = starting_table;
-        let starting_root = self.plan.compute_starting_root(table);
+        let starting_root = match &self.collection {
+            Some(collection) => collection.lock().collect_from(table).get_root(),
+            None => self.plan.compute_starting_root(table),
+        };
         let build_request = |base_table: &Table| proto::StoreStartingTableRequest {
             raised_minimum_request_epoch: self.plan.get_raised_minimum_request_epoch(),
             decided: Some(build_delta(view, base_table)),

@@ -176,7 +176,7 @@ impl Host {
         });
         // A table from before a tombstone collection may hold withdrawn routes.
         let mut table = held
-            .filter(|held| held.get_height().epoch >= file.minimum_request_epoch)
+            .filter(|held| held.get_height().epoch >= file.get_minimum_table_epoch())
             .map_or_else(Table::default, |held| held.get_table().clone());
         let mut remainder = Some(KeyRange::FULL);
         while let Some(range) = remainder {

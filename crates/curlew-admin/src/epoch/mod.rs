@@ -66,7 +66,7 @@ impl EpochChange {
             .with_context(|| format!("another process is using {}", path.display()))?;
         let file = files::parse_file("plan", path, ClusterFile::from_toml)?;
         file.check_contents().map_err(build_input_error)?;
-        if options.is_forced && file.get_raised_minimum_request_epoch().is_none() {
+        if options.is_forced && !file.has_complete_collection() {
             return Err(build_input_error(
                 "--force needs a plan assembled with --collect-tombstones, which makes readers replace their tables",
             ));
@@ -97,8 +97,8 @@ impl EpochChange {
         let mut proof = Vec::new();
         if !file.is_plan() {
             proof = read_proof(&options.plan_file)?;
-            // Only a tombstone collection can be forced.
-            if file.get_raised_minimum_request_epoch().is_none()
+            // Only a complete collection can be forced.
+            if !file.has_complete_collection()
                 || has_started()
                 || verify_starting_root(file, &proof).is_ok()
             {
@@ -159,9 +159,7 @@ impl EpochChange {
             return Err(build_outdated_error(&self.file, coordinator.get_height()));
         };
         // The proof also tells a rerun whether a tombstone collection was forced.
-        if !self.options.signer_commands.is_empty()
-            || file.get_raised_minimum_request_epoch().is_some()
-        {
+        if !self.options.signer_commands.is_empty() || file.has_complete_collection() {
             // Like a backup, it holds the whole table.
             let proof_path = get_proof_path(path);
             std::fs::remove_file(&proof_path).ok();

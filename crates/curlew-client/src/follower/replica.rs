@@ -123,7 +123,8 @@ impl Replica for TableReplica {
         (config.fetch_epoch(batch.get_height().epoch, &subscription.channel)).await?;
         let newest = config.connector.get_chain().get_newest();
         let cluster = newest.select_epoch(batch.certificate.header.cluster_hash);
-        let minimum_epoch = cluster.get_file().minimum_request_epoch;
+        let minimum_epoch = cluster.get_file().get_minimum_table_epoch();
+        let minimum_request_epoch = cluster.get_file().minimum_request_epoch;
         self.transfer
             .take_if(|transfer| transfer.minimum_epoch != minimum_epoch);
         // An older table may hold routes whose tombstones have been collected. Deltas have those
@@ -160,7 +161,7 @@ impl Replica for TableReplica {
         let compute_table = move || {
             let mut joined = join_deltas(table.clone(), &batch.deltas)?;
             if needs_collection {
-                joined = joined.remove_tombstones(minimum_epoch);
+                joined = joined.remove_tombstones(minimum_request_epoch);
             }
             // A matching root says nothing about records that lost the join, so they are not passed on.
             let delta = base.map(|_| joined.diff(&table)).unwrap_or_default();

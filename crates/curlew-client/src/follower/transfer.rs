@@ -71,7 +71,7 @@ impl Transfer {
             base_record_count: table.get_record_count(),
             table,
             height,
-            minimum_epoch: cluster.get_file().minimum_request_epoch,
+            minimum_epoch: cluster.get_file().get_minimum_table_epoch(),
             chunk_file: chunk_file.map(Arc::new),
             progress_timeout: INITIAL_PROGRESS_TIMEOUT,
         }

@@ -8,7 +8,7 @@ use curlew_client::chain::ClusterChain;
 use curlew_protocol::{Decided, Event, Role};
 use curlew_rpc::proto::epochs_server::{Epochs, EpochsServer};
 use curlew_rpc::proto::{self, COORDINATOR_TOKEN_KEY, CertifiedDelta};
-use curlew_table::{Delta, Table};
+use curlew_table::{Delta, PreparedCollection, Table};
 use curlew_types::{
     BootNonce, Cluster, ClusterFile, CoordinatorToken, NodeIndex, NodeKey, NodeKeys, Seal,
     SignedSealReply, WireRequest, decode_optional_certificate, verify_pending_requests,
@@ -19,7 +19,7 @@ use tonic::service::interceptor::InterceptedService;
 use tonic::{Request, Response, Status};
 
 use crate::epoch_poller::store_plan;
-use crate::handover::StoredStart;
+use crate::handover::{StoredStart, collect_tombstones};
 use crate::membership::check_plan_keys;
 use crate::shared::Shared;
 use crate::standby::Standby;
@@ -52,6 +52,8 @@ pub(crate) struct EpochsService {
     pub pinned_table: Arc<Mutex<Table>>,
     /// Locked while a start is stored. A call can outlive the epoch, whose end removes its starts.
     pub has_ended: Arc<Mutex<bool>>,
+    /// Of the last plan, if that has a lagging collection. It keeps the work out of the commit gap.
+    pub collection: Arc<Mutex<Option<PreparedCollection>>>,
 }
 
 /// An extension of each request: the index of its token's signer in `administrator_keys`.
@@ -250,6 +252,11 @@ impl Epochs for EpochsService {
                     .add_nodes(unreachable)
                     .unwrap_or_else(|error| exit_with_failure(&error));
             }
+            let table = service.get_decided()?.0.get_table().clone();
+            let collection = (plan.get_raised_minimum_request_epoch())
+                .filter(|_| !plan.has_complete_collection())
+                .map(|epoch| PreparedCollection::new(table, epoch));
+            *service.collection.lock() = collection;
             Ok(proto::CheckPlanResponse {
                 is_lost: service.is_lost_member(),
                 boot_nonce: service.store_start(Delta::default(), administrator)?,
@@ -360,8 +367,11 @@ impl Epochs for EpochsService {
             verify_pending_requests(&pending, cluster, base.get_height().epoch)?;
             let table = (base.get_table())
                 .join_records(pending.iter().flat_map(|request| request.iter_records()));
-            let starting_table = (message.raised_minimum_request_epoch)
-                .map_or(table.clone(), |epoch| table.remove_tombstones(epoch));
+            let starting_table = collect_tombstones(
+                &table,
+                message.raised_minimum_request_epoch,
+                &mut service.collection.lock(),
+            );
             let (actual, expected) = (
                 starting_table.get_root(),
                 borsh::from_slice::<curlew_types::Hash>(&message.starting_root)?,

@@ -251,6 +251,10 @@ impl Storage {
         }
     }
 
+    pub fn has_unfinished_snapshot(&self) -> bool {
+        matches!(self.phase, Phase::Snapshotting(_))
+    }
+
     pub(crate) fn get_disk(&self) -> &Arc<dyn Disk> {
         &self.disk
     }

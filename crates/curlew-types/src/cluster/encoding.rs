@@ -38,6 +38,7 @@ impl BorshSerialize for ClusterFile {
             self.starting_lease_clock_ms.serialize(writer)?;
             self.max_origin_id.serialize(writer)?;
             self.origins.serialize(writer)?;
+            self.lagging_collection_epoch.serialize(writer)?;
         }
         self.encrypted_beacon_shares.serialize(writer)?;
         self.signatures.serialize(writer)
@@ -71,6 +72,7 @@ impl BorshDeserialize for ClusterFile {
             operators: read_field(reader)?,
             starting_lease_clock_ms: 0,
             max_origin_id: 0,
+            lagging_collection_epoch: 0,
             origins: Vec::new(),
             encrypted_beacon_shares: Vec::new(),
             signatures: Vec::new(),
@@ -88,6 +90,7 @@ impl BorshDeserialize for ClusterFile {
             }
             (file.starting_lease_clock_ms, file.max_origin_id) = read_field(reader)?;
             file.origins = read_field(reader)?;
+            file.lagging_collection_epoch = read_field(reader)?;
         }
         (file.encrypted_beacon_shares, file.signatures) = read_field(reader)?;
         Ok(file)

@@ -42,6 +42,9 @@ pub struct ClusterFile {
     pub max_origin_id: OriginId,
     /// Requests of earlier epochs are expired.
     pub minimum_request_epoch: u64,
+    /// The epoch that began with the last lagging collection, or 0. See [`Self::get_minimum_table_epoch`].
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub lagging_collection_epoch: u64,
     /// Table size, tombstones included, past which admission refuses new prefixes.
     pub max_entry_count: u64,
     pub regions: Vec<String>,
@@ -177,9 +180,21 @@ impl ClusterFile {
         Hash::compute(&bytes[..length])
     }
 
-    /// Returns `minimum_request_epoch` if this file raises it, and so collects tombstones.
+    /// Returns the last epoch that began with a tombstone collection, or 1. A table of an earlier
+    /// epoch may hold collected tombstones, and routes that they have withdrawn.
+    pub fn get_minimum_table_epoch(&self) -> u64 {
+        self.minimum_request_epoch
+            .max(self.lagging_collection_epoch)
+    }
+
+    /// Whether this file expires the requests of all earlier epochs, as a forced recovery must.
+    pub fn has_complete_collection(&self) -> bool {
+        self.minimum_request_epoch == self.epoch
+    }
+
+    /// Returns `minimum_request_epoch` if this file collects the tombstones below it.
     pub fn get_raised_minimum_request_epoch(&self) -> Option<u64> {
-        Some(self.minimum_request_epoch).filter(|epoch| *epoch == self.epoch)
+        Some(self.minimum_request_epoch).filter(|_| self.get_minimum_table_epoch() == self.epoch)
     }
 
     /// Returns the `starting_root` of this epoch if the previous one has ended with `table`.

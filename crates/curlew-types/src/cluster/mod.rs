@@ -162,16 +162,28 @@ impl Cluster {
         )?;
         self.check_next_format_version(file)?;
         self.check_next_origins(file)?;
-        // So a table needs replacing exactly if its epoch is below `minimum_request_epoch`.
-        if file.minimum_request_epoch != self.file.minimum_request_epoch {
-            check_range(
-                "minimum_request_epoch",
-                file.minimum_request_epoch,
-                epoch,
-                epoch,
-            )?;
-        }
+        self.check_next_collection(file)?;
         self.verify_file_signatures(next)
+    }
+
+    /// Allows no collection, a complete one or a lagging one (`docs/protocol.md` section 10). So a
+    /// collection has followed a table exactly if its epoch is below `get_minimum_table_epoch`.
+    fn check_next_collection(&self, next: &ClusterFile) -> Result<()> {
+        let (minimum, epoch) = (next.minimum_request_epoch, self.get_epoch());
+        if next.lagging_collection_epoch == epoch + 1 {
+            return check_range("minimum_request_epoch", minimum, epoch, epoch);
+        }
+        let expected = self.file.lagging_collection_epoch;
+        check_range(
+            "lagging_collection_epoch",
+            next.lagging_collection_epoch,
+            expected,
+            expected,
+        )?;
+        if minimum != self.file.minimum_request_epoch {
+            check_range("minimum_request_epoch", minimum, epoch + 1, epoch + 1)?;
+        }
+        Ok(())
     }
 
     /// The version never decreases, since the table may hold routes that an older one lacks.

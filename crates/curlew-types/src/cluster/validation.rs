@@ -74,6 +74,18 @@ pub(super) fn check_fields(file: &ClusterFile) -> Result<()> {
     check_version_up_to("cluster file", file.format_version, CLUSTER_FORMAT_VERSION)?;
     // TOML integers are signed.
     check_range("epoch", file.epoch, 1, i64::MAX as u64)?;
+    // The hash of an earlier version omits this field.
+    let max_collection_epoch = if file.supports_origins() {
+        file.epoch
+    } else {
+        0
+    };
+    check_range(
+        "lagging_collection_epoch",
+        file.lagging_collection_epoch,
+        0,
+        max_collection_epoch,
+    )?;
     check_range("max_entry_count", file.max_entry_count, 1, i64::MAX as u64)?;
     check_range(
         "minimum_request_epoch",

@@ -197,3 +197,44 @@ fn refuse_proof_whose_forged_boot_request_hides_an_outdated_reply() {
     let proof = encode_starting_root_proof(cluster, &view, &replies);
     assert_error(verify_starting_root(&file, &proof), "node 1");
 }
+
+#[test]
+fn allow_only_complete_or_lagging_collection() {
+    let generated = create_cluster(4);
+    let build_next =
+        |cluster: &Cluster, format_version, minimum_request_epoch, lagging_collection_epoch| {
+            let mut file = ClusterFile {
+                format_version,
+                epoch: cluster.get_epoch() + 1,
+                previous_hash: Some(cluster.get_hash()),
+                minimum_request_epoch,
+                lagging_collection_epoch,
+                ..cluster.get_file().clone()
+            };
+            file.add_signature(&generated.administrator_keys[0]);
+            std::sync::Arc::new(cluster.clone()).build_successor(file)
+        };
+    let second = build_next(&generated.cluster, 2, 1, 0).unwrap();
+    assert_error(build_next(&second, 2, 2, 3), "lagging_collection_epoch");
+    assert_error(build_next(&second, 3, 2, 0), "minimum_request_epoch");
+    assert_error(build_next(&second, 3, 1, 3), "minimum_request_epoch");
+    assert_error(build_next(&second, 3, 1, 2), "lagging_collection_epoch");
+    let third = build_next(&second, 3, 2, 3).unwrap();
+    assert_error(build_next(&third, 3, 2, 0), "lagging_collection_epoch");
+    let [fourth, complete] = [2, 4].map(|minimum| build_next(&third, 3, minimum, 3).unwrap());
+    for (cluster, expected) in [
+        (third, (Some(2), 3)),
+        (fourth, (None, 3)),
+        (complete, (Some(4), 4)),
+    ] {
+        let file =
+            borsh::from_slice::<ClusterFile>(&borsh::to_vec(cluster.get_file()).unwrap()).unwrap();
+        assert_eq!(
+            (
+                file.get_raised_minimum_request_epoch(),
+                file.get_minimum_table_epoch()
+            ),
+            expected
+        );
+    }
+}

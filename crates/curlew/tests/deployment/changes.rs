@@ -2,9 +2,10 @@
 
 use serde_json::{Value, json};
 
-use crate::common::PROGRAM;
+use crate::common::{PROGRAM, fetch_http};
 use crate::fixture::Deployment;
 use crate::load::Load;
+use crate::steps::RELAY_HOST;
 
 const KEYS: &str = "--config noc.toml --key alice.key --key bob.key";
 
@@ -131,6 +132,59 @@ fn follow_remedies_that_status_names_for_full_table() {
     deployment.wait_until_voting(0, epoch.as_u64().unwrap());
     assert_eq!(deployment.fetch_json(0, "/v1/status")["entry_count"], 1);
     wait_for_problem(None);
+}
+
+/// One relay follows throughout. The other and node 3 hold the route, and miss its withdrawal.
+#[test]
+fn collect_tombstones_without_failed_write_or_table_download() {
+    let assembled = Deployment::assemble_with(PROGRAM, "--format-version 3");
+    let mut deployment = Deployment::start_assembled(assembled);
+    deployment.add_route("192.0.2.1", "--config noc.toml");
+    deployment.start_relay();
+    let offline_host = RELAY_HOST + 1;
+    let [_, _, http] = deployment.get_addresses(offline_host);
+    let offline_relay = format!("edge --config lab.toml --data-directory offline --listen {http}");
+    deployment.start_process(offline_host, &offline_relay);
+    for host in [3, offline_host] {
+        deployment.wait_for_route(host, "192.0.2.1");
+        deployment.kill_process(host);
+    }
+    deployment.run_json("route withdraw 192.0.2.1/32 --config noc.toml");
+    let load = Load::start(&deployment, 1);
+    deployment.add_route("192.0.2.2", "--config noc.toml");
+    deployment.wait_for_route(RELAY_HOST, "192.0.2.2");
+    let read_transfer_count = |deployment: &Deployment| {
+        let (_, metrics) =
+            fetch_http(&deployment.get_addresses(RELAY_HOST)[2], "/metrics").unwrap();
+        let mut lines = metrics.lines();
+        lines
+            .find(|line| line.starts_with("curlew_edge_transfers_total"))
+            .unwrap()
+            .to_owned()
+    };
+    let transfer_count = read_transfer_count(&deployment);
+
+    // The load panics at a refusal, such as that of an expired request.
+    assert_eq!(
+        deployment.run_json(&format!("admin collect-tombstones {KEYS}"))["epoch"],
+        3
+    );
+    load.stop_and_verify(3);
+    deployment.start_node(3);
+    deployment.start_process(offline_host, &offline_relay);
+    deployment.add_route("192.0.2.3", "--config noc.toml");
+    for host in [0, 3, RELAY_HOST, offline_host] {
+        deployment.wait_for_route(host, "192.0.2.3");
+        assert!(deployment.fetch_json(host, "/v1/lookup/192.0.2.1")["prefix"].is_null());
+    }
+    assert_eq!(read_transfer_count(&deployment), transfer_count);
+
+    deployment.restart_nodes(0..3);
+    deployment.wait_until_voting(0, 3);
+    let status = deployment.fetch_json(0, "/v1/status");
+    assert_eq!(status["entry_count"], status["route_count"]);
+    assert!(!deployment.read_file("0.log").contains("disk is lost"));
+    deployment.check_specification();
 }
 
 #[test]

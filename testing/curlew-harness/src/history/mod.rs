@@ -10,6 +10,7 @@ mod tests;
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use curlew_table::{Entry, Hash, Height, Prefix};
 use foldhash::{HashMap, HashMapExt, HashSet, HashSetExt};
 use serde::Serialize;
@@ -135,7 +136,17 @@ impl PrefixHistory {
     }
 }
 
+/// A view from `table_epoch` on lacks the tombstones of the epochs below `minimum_request_epoch`.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct Collection {
+    pub table_epoch: u64,
+    pub minimum_request_epoch: u64,
+}
+
 pub struct History {
+    collection: Option<Collection>,
+    /// The ranks of the signed withdrawals.
+    withdrawals: HashMap<Prefix, Vec<Rank>>,
     watched: WatchedPrefixes,
     watched_histories: HashMap<Prefix, PrefixHistory>,
     /// The highest update with a receipt, for every prefix.
@@ -165,6 +176,8 @@ fn get_rank(entry: &Entry) -> Rank {
 impl History {
     pub fn new(watched: WatchedPrefixes) -> Self {
         Self {
+            collection: None,
+            withdrawals: HashMap::new(),
             watched,
             watched_histories: HashMap::new(),
             highest_saved: HashMap::new(),
@@ -177,6 +190,9 @@ impl History {
 
     /// Records an update that an authorized operator signed, with the height of its receipt, if any.
     pub fn record_update(&mut self, prefix: Prefix, entry: Entry, receipt_height: Option<Height>) {
+        if entry.route.is_none() {
+            (self.withdrawals.entry(prefix).or_default()).push(get_rank(&entry));
+        }
         let Some(height) = receipt_height else {
             self.other_signed
                 .insert(compute_update_fingerprint(&prefix, &entry));
@@ -202,6 +218,20 @@ impl History {
             ),
             std::cmp::Ordering::Greater => {}
         }
+    }
+
+    pub fn record_collection(&mut self, collection: Collection) {
+        self.collection = Some(collection);
+    }
+
+    /// Returns the rank of `entry`. Without one, returns the highest rank of a tombstone that the
+    /// view at `height` may lack because of the collection.
+    fn find_rank(&self, prefix: &Prefix, height: Height, entry: Option<&Entry>) -> Option<Rank> {
+        entry.map(get_rank).or_else(|| {
+            let collection = (self.collection).filter(|it| height.epoch >= it.table_epoch)?;
+            let ranks = self.withdrawals.get(prefix)?.iter().copied();
+            (ranks.filter(|rank| rank.0 < collection.minimum_request_epoch)).max()
+        })
     }
 
     /// Records a certificate that a client or relay accepted.
@@ -279,6 +309,8 @@ impl History {
             );
             self.check_reads(prefix, history);
         }
+        // The prefixes of `read_ranks` that have a lower entry.
+        let mut present = HashSet::new();
         for (prefix, entry) in final_entries {
             self.verdict.checked_final_entry_count += 1;
             if read_ranks
@@ -286,6 +318,8 @@ impl History {
                 .is_some_and(|rank| *rank <= get_rank(&entry))
             {
                 read_ranks.remove(&prefix);
+            } else if read_ranks.contains_key(&prefix) {
+                present.insert(prefix);
             }
             let saved = self.highest_saved.remove(&prefix);
             if saved.as_ref().map(get_rank) > Some(get_rank(&entry)) {
@@ -306,7 +340,12 @@ impl History {
                 );
             }
         }
-        for (prefix, saved) in self.highest_saved.drain() {
+        let mut saved_entries = std::mem::take(&mut self.highest_saved);
+        let is_collected =
+            |prefix: &Prefix, rank| self.find_rank(prefix, final_height, None) >= Some(rank);
+        read_ranks.retain(|prefix, rank| present.contains(prefix) || !is_collected(prefix, *rank));
+        saved_entries.retain(|prefix, saved| !is_collected(prefix, get_rank(saved)));
+        for (prefix, saved) in saved_entries {
             self.verdict.add_violation(
                 Promise::Durability,
                 format!("the final table lacks {prefix}, saved as {saved:?}"),
@@ -344,7 +383,9 @@ impl History {
             {
                 saved_rank = saved_rank.max(Some(get_rank(saved)));
             }
-            let rank = entry.as_ref().map(get_rank);
+            let rank = self.find_rank(&prefix, *height, entry.as_ref());
+            let previous_rank = (reads[..index].last())
+                .and_then(|(height, entry)| self.find_rank(&prefix, *height, entry.as_ref()));
             let mut report = |promise, cause: String| {
                 self.verdict.add_violation(
                     promise,
@@ -358,8 +399,7 @@ impl History {
                 );
             }
             if let Some((previous_height, previous)) = reads[..index].last()
-                && (rank < previous.as_ref().map(get_rank)
-                    || (previous_height == height && previous != entry))
+                && (rank < previous_rank || (previous_height == height && previous != entry))
             {
                 report(
                     Promise::Comparability,

@@ -168,3 +168,32 @@ fn detect_wrong_reply_without_quorum() {
         );
     }
 }
+
+#[test]
+fn accept_missing_entry_only_for_collected_withdrawal() {
+    // The collection removes the tombstones of epoch 1, from epoch 3 on.
+    for (withdrawal_rank, read_epoch, expected) in [
+        ((1, 3), 3, vec![]),
+        ((1, 3), 2, vec![Durability]),
+        ((1, 1), 3, vec![Durability, Durability]),
+        ((2, 3), 3, vec![Durability, Durability]),
+    ] {
+        let mut history = History::new(WatchedPrefixes { period: 1 });
+        history.record_collection(Collection {
+            table_epoch: 3,
+            minimum_request_epoch: 2,
+        });
+        let withdrawal = Entry {
+            epoch: withdrawal_rank.0,
+            route: None,
+            ..build_entry(withdrawal_rank.1)
+        };
+        history.record_update(get_prefix(), build_entry(2), Some(build_height(10)));
+        history.record_update(get_prefix(), withdrawal, None);
+        let height = Height::new(read_epoch, 1, 1);
+        history.record_read("a", height, vec![(get_prefix(), None)]);
+        let verdict = history.check_promises(Height::new(3, 1, 2), std::iter::empty());
+        let promises = Vec::from_iter(verdict.violations.iter().map(|violation| violation.promise));
+        assert_eq!(promises, expected, "{withdrawal_rank:?} {read_epoch}");
+    }
+}

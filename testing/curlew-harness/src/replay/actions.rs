@@ -50,6 +50,7 @@ pub enum Action {
         #[serde(default)]
         replaced_node_count: usize,
     },
+    CollectTombstones {},
     /// Restricts the honest nodes to `percent` of their cores. The clients and the proxy get the
     /// same cores, or with `nodes_only` the remaining ones.
     SetCores {
@@ -71,7 +72,9 @@ impl From<SelectorFault> for Action {
 fn deserialize_action<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Action, D::Error> {
     let fields = Value::deserialize(deserializer)?;
     match fields["action"].as_str() {
-        Some("byzantine" | "change_epoch" | "set_cores") => serde_json::from_value(fields),
+        Some("byzantine" | "change_epoch" | "collect_tombstones" | "set_cores") => {
+            serde_json::from_value(fields)
+        }
         _ => serde_json::from_value(fields).map(Action::Testnet),
     }
     .map_err(serde::de::Error::custom)
@@ -94,7 +97,9 @@ impl ScheduledAction {
         match &self.action {
             Action::Byzantine { nodes, .. } => nodes,
             Action::Testnet(fault) => fault.get_nodes().map_or(&[], Vec::as_slice),
-            Action::ChangeEpoch { .. } | Action::SetCores { .. } => &[],
+            Action::ChangeEpoch { .. } | Action::CollectTombstones {} | Action::SetCores { .. } => {
+                &[]
+            }
         }
     }
 
@@ -146,6 +151,7 @@ pub fn count_standby_hosts(actions: &[ScheduledAction]) -> Result<usize> {
             Action::ChangeEpoch {
                 replaced_node_count,
             } => Some(replaced_node_count),
+            Action::CollectTombstones {} => Some(0),
             _ => None,
         };
         // A replaced node's index no longer names its process.
@@ -177,7 +183,9 @@ pub fn check_faults(actions: &[ScheduledAction], testnet: &Testnet) -> Result<()
                         "percent is {percent}, expected 1 to 100"
                     );
                 }
-                Action::Byzantine { .. } | Action::ChangeEpoch { .. } => {}
+                Action::Byzantine { .. }
+                | Action::ChangeEpoch { .. }
+                | Action::CollectTombstones {} => {}
             }
             Ok(())
         };

@@ -1,4 +1,4 @@
-//! The `change_epoch` action: runs `curlew admin change-epoch` while the trace plays.
+//! The actions that run `curlew admin change-epoch` while the trace plays.
 
 use std::time::{Duration, Instant};
 
@@ -6,13 +6,17 @@ use anyhow::{Context, Result, bail, ensure};
 use curlew_client::{ClientConfig, Error};
 use curlew_storage::files;
 use curlew_table::Route;
-use curlew_types::{NodeIndex, WireRequest};
+use curlew_types::{CLUSTER_FORMAT_VERSION, ClusterFile, NodeIndex, WireRequest};
 use serde_json::{Value, json};
 
+use super::recorder::HistoryEvent;
 use super::writers::submit_until_committed;
 use super::{Run, SETUP_TIMEOUT};
+use crate::history::Collection;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// As in `curlew admin collect-tombstones`.
+const COLLECTION_DELAY: Duration = Duration::from_secs(10);
 
 /// Replaces nodes with the standby hosts, and revokes the testnet's restricted operator. Fails
 /// unless that operator commits before the change and is refused after it. Returns the report's fields.
@@ -33,6 +37,43 @@ pub async fn change_epoch(run: &Run) -> Result<Value> {
     let replaced_nodes = select_replaced_nodes(run)?;
     let mut plan = tokio::task::block_in_place(|| testnet.build_replacement_plan(&replaced_nodes))?;
     plan.operators.retain(|other| other.id != operator.id);
+    let log = run_change(run, &plan).await?;
+
+    for request in [late_request, sign_route(3)?] {
+        expect_unauthorized(run, request).await?;
+    }
+    Ok(json!({
+        "replaced_nodes": replaced_nodes,
+        "refused_operator": operator.id,
+        "log": log.lines().collect::<Vec<_>>(),
+    }))
+}
+
+/// Makes the two changes of `curlew admin collect-tombstones`. A testnet has no specification for that command.
+pub async fn collect_tombstones(run: &Run) -> Result<Value> {
+    let build_plan = |file: &ClusterFile| ClusterFile {
+        format_version: CLUSTER_FORMAT_VERSION,
+        epoch: file.epoch + 1,
+        previous_hash: Some(file.compute_hash()),
+        ..file.to_plan()
+    };
+    let mut log = run_change(run, &build_plan(run.testnet.get_cluster().get_file())).await?;
+    tokio::time::sleep(COLLECTION_DELAY).await;
+    let path = run.testnet.get_directory().join("plan.toml");
+    let mut plan = build_plan(&files::parse_file("plan", &path, ClusterFile::from_toml)?);
+    (plan.minimum_request_epoch, plan.lagging_collection_epoch) = (plan.epoch - 1, plan.epoch);
+    let collection = Collection {
+        table_epoch: plan.epoch,
+        minimum_request_epoch: plan.minimum_request_epoch,
+    };
+    (run.recorder).record_event(move || HistoryEvent::Collection(collection));
+    log += &run_change(run, &plan).await?;
+    Ok(json!({ "log": log.lines().collect::<Vec<_>>() }))
+}
+
+/// Returns the command's log.
+async fn run_change(run: &Run, plan: &ClusterFile) -> Result<String> {
+    let directory = run.testnet.get_directory();
     files::write_atomically(&directory.join("plan.toml"), plan.to_toml())?;
     let output = tokio::process::Command::new(&run.programs.curlew)
         .args(["admin", "change-epoch", "plan.toml"])
@@ -49,15 +90,7 @@ pub async fn change_epoch(run: &Run) -> Result<Value> {
     let log = String::from_utf8_lossy(&output.stderr);
     eprint!("{log}");
     ensure!(output.status.success(), "change-epoch failed: {log}");
-
-    for request in [late_request, sign_route(3)?] {
-        expect_unauthorized(run, request).await?;
-    }
-    Ok(json!({
-        "replaced_nodes": replaced_nodes,
-        "refused_operator": operator.id,
-        "log": log.lines().collect::<Vec<_>>(),
-    }))
+    Ok(log.into_owned())
 }
 
 /// Selects a node in each standby host's region. Prefers honest ones, so that the faulty nodes

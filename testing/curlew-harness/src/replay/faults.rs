@@ -11,7 +11,7 @@ use curlew_types::{NodeIndex, NodeSet};
 use serde_json::{Value, json};
 
 use super::actions::{Action, ScheduledAction, resolve_fault};
-use super::epoch_change::change_epoch;
+use super::epoch_change::{change_epoch, collect_tombstones};
 use super::selectors::{NodeSelector, Selection};
 use super::terms::{Term, predict_successor};
 use super::timeline::Timeline;
@@ -154,6 +154,11 @@ pub async fn play_faults(
             Action::ChangeEpoch { .. } => {
                 let mut fields = json!(scheduled.action);
                 fields["result"] = change_epoch(&run).await?;
+                fields
+            }
+            Action::CollectTombstones {} => {
+                let mut fields = json!(scheduled.action);
+                fields["result"] = collect_tombstones(&run).await?;
                 fields
             }
             Action::SetCores {

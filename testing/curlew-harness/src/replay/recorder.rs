@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use curlew_table::{Entry, Hash, Height, Prefix};
 
 use super::cpu::spawn_thread;
-use crate::history::History;
+use crate::history::{Collection, History};
 
 /// A consumer that blocked on the channel would cost each sender a system call.
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -27,6 +27,7 @@ pub enum HistoryEvent {
         entries: Vec<(Prefix, Option<Entry>)>,
     },
     UnauthorizedRefusal,
+    Collection(Collection),
 }
 
 impl HistoryEvent {
@@ -48,6 +49,7 @@ impl HistoryEvent {
                 history.record_view(height, root);
                 history.record_read(&reader, height, entries);
             }
+            Self::Collection(collection) => history.record_collection(collection),
             Self::UnauthorizedRefusal => history.record_unauthorized_refusal(),
         }
     }

@@ -10,7 +10,7 @@ mod steps;
 
 use stateright::{Model, Property};
 
-use self::state::{Entry, NEW_MEMBERS, State};
+use self::state::{Collection, Entry, NEW_MEMBERS, State};
 use self::steps::{Step, apply_step, list_steps};
 use super::config::Config;
 use super::protocol::SEAL_COMPLETENESS;
@@ -55,8 +55,8 @@ impl Model for EpochChange {
     type Action = (usize, Step);
 
     fn init_states(&self) -> Vec<State> {
-        [false, true]
-            .map(|is_collecting| State::new(is_collecting, self.0.restart_count))
+        [Collection::None, Collection::Lagging, Collection::Complete]
+            .map(|collection| State::new(collection, self.0.restart_count))
             .into()
     }
 
@@ -85,6 +85,16 @@ impl Model for EpochChange {
                     .iter()
                     .all(|entry| state.certified.iter().any(|view| view.entry == *entry))
             }),
+            Property::<Self>::sometimes(
+                "a request of the ended epoch is certified after a collection",
+                |_, state| {
+                    state
+                        .files
+                        .iter()
+                        .any(|file| file.starting_entry == Entry::Absent)
+                        && (state.certified.iter()).any(|view| view.entry == Entry::RecentRoute)
+                },
+            ),
             Property::<Self>::sometimes(
                 "a member enters without the starting table",
                 |_, state| state.nodes.iter().any(|node| node.disk.is_incomplete),

@@ -17,8 +17,23 @@ pub enum Entry {
     OldRoute,
     /// Its withdrawal, of the old epoch.
     Tombstone,
+    /// With [`Collection::Lagging`], the two above are of the epoch before the old one, and these
+    /// two are of the old epoch.
+    RecentRoute,
+    RecentTombstone,
     /// An announcement of the new epoch.
     NewRoute,
+}
+
+/// The new file's `minimum_request_epoch`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Collection {
+    /// It stays.
+    None,
+    /// It is the old epoch, whose requests stay valid and whose tombstones stay.
+    Lagging,
+    /// It is the new epoch.
+    Complete,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -100,7 +115,7 @@ pub struct Node {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct State {
-    pub is_collecting: bool,
+    pub collection: Collection,
     pub nodes: [Node; 4],
     /// Sorted votes, with their nodes, for views that have no certificate yet.
     pub open_votes: Vec<(View, usize)>,
@@ -113,14 +128,14 @@ pub struct State {
 }
 
 impl State {
-    pub fn new(is_collecting: bool, restart_count: u8) -> Self {
+    pub fn new(collection: Collection, restart_count: u8) -> Self {
         let mut nodes = [Node {
             is_voting: true,
             ..Node::default()
         }; 4];
         (nodes[STANDBY].is_voting, nodes[STANDBY].disk.is_lost) = (false, true);
         Self {
-            is_collecting,
+            collection,
             nodes,
             open_votes: Vec::new(),
             certified: Vec::new(),
@@ -130,9 +145,13 @@ impl State {
         }
     }
 
+    pub fn is_collecting(&self) -> bool {
+        self.collection != Collection::None
+    }
+
     pub fn collect_tombstone(&self, entry: Entry) -> Entry {
         match entry {
-            Entry::Tombstone if self.is_collecting => Entry::Absent,
+            Entry::Tombstone if self.is_collecting() => Entry::Absent,
             entry => entry,
         }
     }

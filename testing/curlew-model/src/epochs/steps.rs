@@ -1,7 +1,7 @@
 //! The steps of nodes and of any number of concurrent, interrupted coordinators.
 
 use super::state::{
-    ClusterFile, Disk, Entry, HONEST_QUORUM, NEW_MEMBERS, OLD_MEMBERS, STANDBY, State,
+    ClusterFile, Collection, Disk, Entry, HONEST_QUORUM, NEW_MEMBERS, OLD_MEMBERS, STANDBY, State,
     StoredStarts, View,
 };
 use crate::config::{Config, Rule};
@@ -144,13 +144,18 @@ fn list_member_steps(config: &Config, state: &State, index: usize, steps: &mut V
         return;
     }
     steps.extend(file.is_none().then_some(Step::AnswerSeal));
-    let is_expired = file.is_some() && state.is_collecting && config.has_rule(Rule::ExpireRequests);
+    let is_expired =
+        file.is_some() && state.is_collecting() && config.has_rule(Rule::ExpireRequests);
+    let is_lagging = state.collection == Collection::Lagging;
     let max_height = file.map_or(MAX_OLD_HEIGHT, |_| config.max_height);
     for (entry, is_valid_request) in [
         (Entry::Absent, false),
         (Entry::OldRoute, !is_expired),
         (Entry::Tombstone, !is_expired),
-        (Entry::NewRoute, file.is_some()),
+        (Entry::RecentRoute, is_lagging),
+        (Entry::RecentTombstone, is_lagging),
+        // After a lagging collection it behaves like `RecentRoute`.
+        (Entry::NewRoute, file.is_some() && !is_lagging),
     ] {
         if (is_valid_request || entry == disk.decided_entry) && entry >= disk.get_accepted() {
             let heights = disk.signed_height.max(disk.decided_height) + 1..=max_height;
@@ -284,7 +289,7 @@ fn enter_epoch(config: &Config, state: &mut State, index: usize, file: u8) {
     });
     let decided_entry = if has_stored_table {
         starting_entry
-    } else if state.is_collecting && config.has_rule(Rule::DiscardOldTable) {
+    } else if state.is_collecting() && config.has_rule(Rule::DiscardOldTable) {
         Entry::Absent
     } else {
         disk.decided_entry

@@ -171,6 +171,7 @@ impl Schedule {
             holders: faulty | self.choose_subset(honest, self.get_quorum() - faulty.len()),
             replaced_nodes: self.choose_subset(honest, replaced_count),
             collects_tombstones: self.rng.random(),
+            is_lagging: false,
             max_updates_per_second: None,
         };
         self.simulator.change_epoch(change)?;

@@ -116,6 +116,45 @@ fn start_epoch_after_holder_of_starting_table_falls_silent() -> Result<()> {
     Ok(())
 }
 
+/// Node 3 misses the withdrawal, and keeps the route through both epoch changes.
+#[test]
+fn commit_request_of_ended_epoch_after_lagging_collection() -> Result<()> {
+    for seed in 0..4 {
+        let (mut simulator, _) = start_cluster(Config::new(4, seed))?;
+        let (holders, late) = (NodeSet::from_iter(0..3), NodeSet::from_node(3));
+        let change_epoch = |simulator: &mut Simulator, collects_tombstones| {
+            holders.iter().for_each(|node| simulator.send_seal(node));
+            simulator.run_for(SECOND)?;
+            simulator.change_epoch(EpochChange {
+                holders,
+                collects_tombstones,
+                is_lagging: true,
+                ..EpochChange::default()
+            })?;
+            simulator.apply_fault(holders, Fault::Start)?;
+            simulator.run_for(3 * SECOND)
+        };
+        simulator.commit_updates(3, &[build_update(7, 1, Some(1))], TIMEOUT)?;
+        simulator.apply_fault(late, Fault::Kill)?;
+        simulator.commit_updates(1, &[build_update(7, 2, None)], TIMEOUT)?;
+        change_epoch(&mut simulator, false)?;
+        let in_flight = [8, 9].map(|index| build_update(index, 1, Some(1)));
+        let request = simulator.sign_updates(&in_flight)?;
+        simulator.commit_updates(1, &[build_update(8, 2, None)], TIMEOUT)?;
+        change_epoch(&mut simulator, true)?;
+        simulator.submit_request(1, &request);
+        simulator.run_for(3 * SECOND)?;
+
+        let view = heal_and_converge(&mut simulator)?;
+        let has_route = |index| {
+            let entry = view.get_table().get_entry(&build_prefix(index));
+            entry.map(|entry| entry.route.is_some())
+        };
+        assert_eq!([7, 8, 9].map(has_route), [None, Some(false), Some(true)]);
+    }
+    Ok(())
+}
+
 #[test]
 fn withhold_votes_until_holder_of_starting_table_returns() -> Result<()> {
     let (mut simulator, _) = start_cluster(Config::new(4, 0))?;

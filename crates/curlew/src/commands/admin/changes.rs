@@ -2,11 +2,12 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use clap::{Args, Subcommand};
 use curlew_admin::{
-    ChangeRequest, NodeSection, OperatorSection, PlanOptions, PlannedChange, SpecificationEdit,
-    fetch_newest_cluster, get_plan_path, read_fingerprint,
+    ChangeRequest, Collection, NodeSection, OperatorSection, PlanOptions, PlannedChange,
+    SpecificationEdit, fetch_newest_cluster, get_plan_path, read_fingerprint, read_pending_plan,
 };
 use curlew_client::Client;
 use curlew_table::Prefix;
@@ -18,6 +19,9 @@ use super::check::describe_cluster;
 use super::epoch::SignerArguments;
 use crate::commands::block_on;
 use crate::{GlobalOptions, output};
+
+/// Time for clients to learn an epoch, and for their submissions of the previous one to end.
+const REQUEST_LIFETIME: Duration = Duration::from_secs(10);
 
 #[derive(Subcommand)]
 pub enum ChangeCommand {
@@ -243,14 +247,53 @@ pub(super) fn run_change(
 ) -> anyhow::Result<Report> {
     let (edit, common) = command.into_edit()?;
     let (client, _) = options.open_client()?;
-    let request = ChangeRequest {
+    block_on(async {
+        match edit {
+            Some(edit) => {
+                let (edit, options) = (Some(edit), PlanOptions::default());
+                make_change(&client, &ChangeRequest { edit, options }, &common).await
+            }
+            None => collect_tombstones(&client, &common).await,
+        }
+    })
+}
+
+/// Ends the epoch, lets its last requests finish, and then collects the tombstones up to it.
+async fn collect_tombstones(client: &Client, common: &CommonArguments) -> anyhow::Result<Report> {
+    let build_request = |collection| ChangeRequest {
+        edit: None,
         options: PlanOptions {
-            collects_tombstones: edit.is_none(),
+            collection,
             format_version: None,
         },
-        edit,
     };
-    block_on(make_change(&client, &request, &common))
+    let cluster = fetch_newest_cluster(client).await;
+    if !cluster.get_file().supports_origins() {
+        output::print_notice(
+            "warning: the requests in flight expire, which a cluster file with format_version 3 avoids",
+        );
+        return make_change(client, &build_request(Some(Collection::Complete)), common).await;
+    }
+    let request = build_request(Some(Collection::Lagging));
+    let pending = read_pending_plan(&common.specification, &cluster)?;
+    if pending.is_none_or(|plan| plan.lagging_collection_epoch != plan.epoch) {
+        let mut report = make_change(client, &build_request(None), common).await?;
+        if common.dry_run || common.plan_only {
+            report.text += "\nthe epoch after that one collects the tombstones";
+            return Ok(report);
+        }
+        output::print_notice(report.text);
+        let cluster = fetch_newest_cluster(client).await;
+        PlannedChange::new(&common.specification, &request, &cluster)?.write_plan()?;
+    }
+    if !common.dry_run && !common.plan_only {
+        let written_at = get_plan_path(&common.specification)
+            .metadata()?
+            .modified()?;
+        let age = written_at.elapsed().unwrap_or_default();
+        tokio::time::sleep(REQUEST_LIFETIME.saturating_sub(age)).await;
+    }
+    make_change(client, &request, common).await
 }
 
 async fn make_change(

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use clap::Args;
-use curlew_admin::PlanOptions;
+use curlew_admin::{Collection, PlanOptions};
 use curlew_client::ClientConfig;
 use curlew_storage::files;
 
@@ -21,7 +21,7 @@ pub struct AssembleArguments {
     /// Plan the next epoch of the cluster that --config names, instead of creating a cluster
     #[arg(long)]
     next_epoch: bool,
-    /// Drop all tombstones. Requests of earlier epochs expire, and relays download the table again
+    /// For a forced recovery: drop all tombstones, and expire the requests in flight
     #[arg(long, requires = "next_epoch")]
     collect_tombstones: bool,
     /// 2 adds discard routes, weights and operator policy; upgrade every node, relay and client first
@@ -44,7 +44,7 @@ pub(super) fn assemble_cluster(
         &arguments.specification,
         current.as_ref(),
         &PlanOptions {
-            collects_tombstones: arguments.collect_tombstones,
+            collection: arguments.collect_tombstones.then_some(Collection::Complete),
             format_version: arguments.format_version,
         },
     )?;

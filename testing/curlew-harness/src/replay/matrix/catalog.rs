@@ -310,11 +310,16 @@ impl Catalog {
                 .with_action(3, restart_nodes(random_nodes, DiskState::Empty))
                 .with_window_limit(2000),
             self.build_epoch_change("epoch", None),
+            (self.base.build_variant("collect-tombstones", 26))
+                .with_action(3, Action::CollectTombstones {})
+                .with_window_limit(1000)
+                .with_gap_limit(3000),
         ]
     }
 
     fn build_epoch_change(&self, name: &str, attack: Option<Attack>) -> Scenario {
         let mut scenario = self.base.build_variant(name, 18);
+        let window_aim_ms = if attack.is_some() { 2000 } else { 1000 };
         if let Some(attack) = attack {
             scenario =
                 scenario.with_action(0, start_attack(attack, &[Random(self.get_faulty_count())]));
@@ -326,7 +331,7 @@ impl Catalog {
                     replaced_node_count: 3,
                 },
             )
-            .with_window_limit(2000)
+            .with_window_limit(window_aim_ms)
             .with_gap_limit(3000)
     }
 

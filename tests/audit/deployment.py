@@ -152,8 +152,9 @@ class Deployment:
         node, config = self.cluster.nodes[index], AuditConfig.load(self.config_path)
         return Connection(node.api_address, node.identity_key, config.credential_file)
 
-    def sign_request(self, updates: Iterable[Update]) -> Request:
-        return AuditConfig.load(self.config_path).operator_key.sign_request(self.cluster, updates)
+    def sign_request(self, updates: Iterable[Update], **fields: Any) -> Request:
+        key = AuditConfig.load(self.config_path).operator_key
+        return key.sign_request(self.cluster, updates, **fields)
 
     async def deliver_request(self, request: Request) -> list[Outcome]:
         """Submits `request` to one node after another, and verifies its receipt."""

@@ -12,9 +12,10 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from audit.formats.certificate import verify_certificate
 from audit.formats.cluster import CLUSTER_TAG, Cluster, _encode_cluster
+from audit.formats.control import Drain, Renewal
 from audit.formats.encoding import VerificationError, compute_hash, encode_bytes
 from audit.formats.receipt import Receipt
-from audit.formats.request import OperatorKey
+from audit.formats.request import OperatorKey, Request, Update
 from audit.formats.table import Entry, Proof, Route, encode_key
 from audit.formats.trie import compute_root
 
@@ -153,3 +154,29 @@ def test_changed_receipt_file_is_refused(change_fields, tmp_path):
     path.write_text(json.dumps(fields))
     with pytest.raises(VerificationError):
         Receipt.load(path).verify(CLUSTER)
+
+
+@pytest.mark.parametrize(
+    ("name", "fields"),
+    [
+        ("Withdraw 10", {"updates": (Update(ip_network("10.0.0.0/8"), 0, None),), "origin_id": 2}),
+        ("Renew origin 2", {"control": Renewal(2, 1000)}),
+        ("Drain origin 2", {"control": Drain(2, 5)}),
+        ("Undrain 192", {"control": Drain(ip_address("192.0.2.1"), 5, is_drained=False)}),
+    ],
+)
+def test_request_of_format_3_equals_its_vector(name, fields):
+    text = re.search(rf"\| {name}.* \| `([0-9a-f ]+)`", (DOCS / "formats.md").read_text())[1]
+    request = replace(Request(1, 1, (), bytes(64)), **fields)
+    assert request.encode_body()[9:] == bytes.fromhex(text)
+    assert Request.decode(request.encode()) == request
+
+
+def test_records_of_format_3_equal_their_vectors():
+    next_hops = [ip_address("192.0.2.1"), ip_address("192.0.2.2")]
+    update = Update(ip_network("10.0.0.0/16"), 1000, Route((next_hops[0],), 10))
+    controls = [Renewal(2, 1000), Drain(2, 1000), Drain(next_hops[0], 1000, True, next_hops[1])]
+    requests = [Request(1, 7, (), b"", control=control) for control in controls]
+    for request in [Request(1, 7, (update,), b"", origin_id=2), *requests]:
+        record = b"".join(*request.build_records())
+        assert f"`{len(record) + 1:02x}{record.hex()}`" in (DOCS / "table-format.md").read_text()

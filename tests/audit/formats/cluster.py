@@ -19,11 +19,20 @@ from audit.formats.encoding import (
     encode_list,
     is_signature_valid,
 )
-from audit.formats.table import KEY_SIZES, Prefix, Route, decode_key, encode_key, to_canonical
+from audit.formats.table import (
+    KEY_SIZES,
+    Address,
+    Prefix,
+    Route,
+    decode_key,
+    encode_key,
+    to_canonical,
+)
 
 CLUSTER_TAG = b"CURLEW-V1-CLUSTER:"
 # Adds discard routes, weights, prefix lengths and next-hop scopes.
 EXTENDED_FORMAT_VERSION = 2
+ORIGINS_FORMAT_VERSION = 3
 BLS_PUBLIC_KEY_SIZE = 192
 BLS_SIGNATURE_SIZE = 96
 
@@ -43,6 +52,22 @@ class Operator:
     # By IP version. An absent one is not limited.
     prefix_lengths: dict[int, range] = field(default_factory=dict)
     next_hop_scopes: list[Prefix] | None = None
+    may_drain_next_hops: bool = False
+
+    def may_use_next_hop(self, next_hop: Address) -> bool:
+        scopes = self.next_hop_scopes
+        return scopes is None or any(to_canonical(next_hop) in scope for scope in scopes)
+
+
+@dataclass(frozen=True)
+class Origin:
+    name: str
+    distance: int = 0
+    # 0 is no lease.
+    lease_s: int = 0
+    operator_ids: list[int] = field(default_factory=list)
+    region: str | None = None
+    relay_selector: dict[str, str] = field(default_factory=dict)
 
 
 @dataclass(frozen=True, eq=False)
@@ -59,6 +84,9 @@ class Cluster:
     format_version: int = 1
     previous_hash: bytes | None = None
     canonical_bytes: bytes = field(default=b"", repr=False)
+    starting_lease_clock_ms: int = 0
+    max_origin_id: int = 0
+    origins: dict[int, Origin] = field(default_factory=dict)
 
     @property
     def max_faulty_count(self) -> int:
@@ -81,10 +109,9 @@ class Cluster:
             return f"prefix {prefix} is outside the {name} of operator_id {operator_id}"
         if route and route.is_extended and self.format_version < EXTENDED_FORMAT_VERSION:
             return f"the route of prefix {prefix} needs a cluster file with format_version 2"
-        if route and operator.next_hop_scopes is not None:
-            for next_hop in map(to_canonical, route.next_hops):
-                if not any(next_hop in scope for scope in operator.next_hop_scopes):
-                    return f"{next_hop} is outside the next_hop_scopes of operator_id {operator_id}"
+        for next_hop in route.next_hops if route else ():
+            if not operator.may_use_next_hop(next_hop):
+                return f"{next_hop} is outside the next_hop_scopes of operator_id {operator_id}"
         return None
 
     def select_epoch(self, epoch: int) -> "Cluster":
@@ -97,7 +124,7 @@ class Cluster:
     @classmethod
     def load(cls, path: Path, previous: "Cluster | None" = None) -> Self:
         fields = tomllib.loads(path.read_text())
-        check_format_version("cluster file", fields["format_version"], EXTENDED_FORMAT_VERSION)
+        check_format_version("cluster file", fields["format_version"], ORIGINS_FORMAT_VERSION)
         data = _encode_cluster(fields)
         return cls.decode(data, previous)
 
@@ -106,7 +133,7 @@ class Cluster:
         """Verifies the canonical bytes `data`, as the successor of `previous` if that is given."""
         reader = Reader(data)
         version = reader.read_unsigned(4)
-        check_format_version("cluster file", version, EXTENDED_FORMAT_VERSION)
+        check_format_version("cluster file", version, ORIGINS_FORMAT_VERSION)
         if previous and version < previous.format_version:
             raise VerificationError(
                 f"format_version is {version}, expected at least {previous.format_version}"
@@ -124,6 +151,13 @@ class Cluster:
         for operator_id, public_key, scopes in operator_fields:
             policy = _read_policy(reader) if version >= EXTENDED_FORMAT_VERSION else ({}, None)
             operators[operator_id] = Operator(public_key, scopes, *policy)
+        starting_lease_clock_ms, max_origin_id, origins = 0, 0, {}
+        if version >= ORIGINS_FORMAT_VERSION:
+            for operator_id, operator in operators.items():
+                may_drain = bool(reader.read_byte())
+                operators[operator_id] = replace(operator, may_drain_next_hops=may_drain)
+            starting_lease_clock_ms, max_origin_id = map(reader.read_unsigned, (8, 2))
+            origins = dict(reader.read_list(lambda: _read_origin(reader)))
         unhashed_size = reader.remaining_size
         if _encrypted_shares := reader.read_list(reader.read_sized_bytes):
             unhashed_size = reader.remaining_size
@@ -147,7 +181,14 @@ class Cluster:
         cluster = cls(
             cluster_hash, cluster_id, *epochs, nodes, operators, *signers, previous, version
         )
-        return replace(cluster, previous_hash=previous_hash, canonical_bytes=data)
+        return replace(
+            cluster,
+            previous_hash=previous_hash,
+            canonical_bytes=data,
+            starting_lease_clock_ms=starting_lease_clock_ms,
+            max_origin_id=max_origin_id,
+            origins=origins,
+        )
 
     def _check_successor(
         self, cluster_id: bytes, epoch: int, previous_hash: bytes | None, minimum_request_epoch: int
@@ -229,6 +270,41 @@ def _read_operator_fields(reader: Reader) -> tuple[int, bytes, list[Prefix]]:
     return operator_id, public_key, scopes
 
 
+def _read_origin(reader: Reader) -> tuple[int, Origin]:
+    def read_text() -> str:
+        return reader.read_sized_bytes().decode()
+
+    origin_id, name = reader.read_unsigned(2), read_text()
+    distance, lease_s = reader.read_unsigned(4), reader.read_unsigned(4)
+    operator_ids = reader.read_list(lambda: reader.read_unsigned(4))
+    region = read_text() if reader.read_byte() else None
+    selector = dict(reader.read_list(lambda: (read_text(), read_text())))
+    return origin_id, Origin(name, distance, lease_s, operator_ids, region, selector)
+
+
+def _encode_origin(origin: dict[str, Any]) -> bytes:
+    region, selector = origin.get("region"), sorted(origin.get("relay_selector", {}).items())
+    return (
+        struct.pack("<H", origin["id"])
+        + encode_bytes(origin["name"].encode())
+        + struct.pack("<II", origin["distance"], origin["lease_s"])
+        + encode_list([struct.pack("<I", operator_id) for operator_id in origin["operators"]])
+        + (b"\0" if region is None else b"\1" + encode_bytes(region.encode()))
+        + encode_list([b"".join(encode_bytes(text.encode()) for text in pair) for pair in selector])
+    )
+
+
+def _encode_origin_fields(fields: dict[str, Any]) -> bytes:
+    if fields["format_version"] < ORIGINS_FORMAT_VERSION:
+        return b""
+    integers = (fields.get(name, 0) for name in ("starting_lease_clock_ms", "max_origin_id"))
+    return (
+        bytes(operator.get("may_drain_next_hops", False) for operator in fields["operators"])
+        + struct.pack("<QH", *integers)
+        + encode_list([_encode_origin(origin) for origin in fields.get("origins", [])])
+    )
+
+
 def _encode_hex_option(text: str | None) -> bytes:
     return b"\0" if text is None else b"\1" + bytes.fromhex(text)
 
@@ -299,6 +375,7 @@ def _encode_cluster(fields: dict[str, Any]) -> bytes:
         + encode_list([_encode_node(node) for node in fields["nodes"]])
         + encode_list([_encode_operator(operator) for operator in fields["operators"]])
         + b"".join(_encode_policy(operator) for operator in fields["operators"] if has_policies)
+        + _encode_origin_fields(fields)
         + _encode_hex_lists(fields.get("encrypted_beacon_shares", []))
         + _encode_hex_arrays(signatures)
     )

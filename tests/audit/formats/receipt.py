@@ -14,6 +14,8 @@ from audit.formats.table import Proof, Route
 
 Outcome = Literal["applied", "superseded"]
 
+REQUEST_FIELDS = {"epoch", "operator_id", "origin_id", "updates", "signature"}
+
 
 def parse_json_route(fields: dict[str, Any]) -> Route | None:
     next_hops = tuple(map(ip_address, fields["next_hops"]))
@@ -44,11 +46,12 @@ class Receipt:
         check_format_version("receipt", fields["format_version"])
         request = fields["request"]
         check_field_names("receipt", fields, {"format_version", "request", "certificate", "proof"})
-        check_field_names("request", request, {"epoch", "operator_id", "updates", "signature"})
+        check_field_names("request", request, REQUEST_FIELDS)
         updates = tuple(map(_parse_update, request["updates"]))
         signature = bytes.fromhex(request["signature"])
+        origin_id = request.get("origin_id", 0)
         return cls(
-            Request(request["epoch"], request["operator_id"], updates, signature),
+            Request(request["epoch"], request["operator_id"], updates, signature, origin_id),
             encode_json_certificate(fields["certificate"]),
             bytes.fromhex(fields["proof"]),
         )

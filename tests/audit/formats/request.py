@@ -6,11 +6,12 @@ from collections.abc import Iterable
 from dataclasses import dataclass, replace
 from ipaddress import ip_address, ip_network
 from pathlib import Path
-from typing import Self
+from typing import Any, Self
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from audit.formats.cluster import Cluster
+from audit.formats.control import Drain, Renewal, decode_control
 from audit.formats.encoding import (
     FORMAT_VERSION,
     Reader,
@@ -22,9 +23,9 @@ from audit.formats.encoding import (
 from audit.formats.table import Entry, Prefix, Route, encode_key
 
 REQUEST_TAG = b"CURLEW-V1-REQUEST:"
-OPERATOR_REQUEST_KIND = 0
-# Format version, epoch, kind, operator id and update count.
-HEADER = struct.Struct("<BQBIH")
+DEFAULT_ORIGIN_KIND, ORIGIN_KIND, CONTROL_KIND = 0, 2, 3
+# Format version, epoch, kind and operator id.
+HEADER = struct.Struct("<BQBI")
 NEXT_HOP_COUNT_MASK = 0x0F
 IPV6_FLAG = 0x10
 VERSION_FLAG = 0x20
@@ -72,27 +73,38 @@ class Update:
 
 @dataclass(frozen=True)
 class Request:
+    """Has `updates` of the origin `origin_id`, or else `control`."""
+
     epoch: int
     operator_id: int
     updates: tuple[Update, ...]
     signature: bytes
+    origin_id: int = 0
+    control: Renewal | Drain | None = None
 
     @classmethod
     def decode(cls, data: bytes) -> Self:
         reader, updates = Reader(data), list[Update]()
-        _, epoch, _, operator_id, update_count = HEADER.unpack(reader.read_bytes(HEADER.size))
-        for _ in range(update_count):
+        _, epoch, kind, operator_id = HEADER.unpack(reader.read_bytes(HEADER.size))
+        control = decode_control(reader) if kind == CONTROL_KIND else None
+        origin_id = reader.read_unsigned(2) if kind == ORIGIN_KIND else 0
+        for _ in range(0 if control else reader.read_unsigned(2)):
             updates.append(Update.decode(reader, updates[-1].version if updates else 0))
-        return cls(epoch, operator_id, tuple(updates), reader.read_bytes(reader.remaining_size))
+        signature = reader.read_bytes(reader.remaining_size)
+        return cls(epoch, operator_id, tuple(updates), signature, origin_id, control)
 
     def encode_body(self) -> bytes:
-        fields = (self.epoch, OPERATOR_REQUEST_KIND, self.operator_id, len(self.updates))
-        parts = [HEADER.pack(FORMAT_VERSION, *fields)]
+        if self.control:
+            kind, parts = CONTROL_KIND, [self.control.encode()]
+        elif self.origin_id:
+            kind, parts = ORIGIN_KIND, [struct.pack("<HH", self.origin_id, len(self.updates))]
+        else:
+            kind, parts = DEFAULT_ORIGIN_KIND, [struct.pack("<H", len(self.updates))]
         previous_version = 0
         for update in self.updates:
             parts.append(update.encode(previous_version))
             previous_version = update.version
-        return b"".join(parts)
+        return HEADER.pack(FORMAT_VERSION, self.epoch, kind, self.operator_id) + b"".join(parts)
 
     def encode(self) -> bytes:
         return self.encode_body() + self.signature
@@ -105,9 +117,11 @@ class Request:
 
     def build_records(self) -> list[tuple[bytes, bytes]]:
         """Returns the table key and value of each update."""
+        if self.control:
+            return [self.control.build_record(self.epoch, self.operator_id)]
         return [
             (
-                encode_key(update.prefix),
+                encode_key(update.prefix, self.origin_id),
                 Entry(self.epoch, update.version, self.operator_id, update.route).encode(),
             )
             for update in self.updates
@@ -127,6 +141,19 @@ class Request:
         for update in self.updates:
             if reason := cluster.find_violation(self.operator_id, update.prefix, update.route):
                 raise VerificationError(reason)
+        target = self.control.target if self.control else self.origin_id
+        if isinstance(target, int):
+            origin = cluster.origins.get(target)
+            if (target or self.control) and not (
+                origin and self.operator_id in origin.operator_ids
+            ):
+                raise VerificationError(f"operator_id {self.operator_id} lacks origin {target}")
+        elif isinstance(self.control, Drain):
+            replacement = self.control.replacement
+            if not operator.may_drain_next_hops or (
+                replacement and not operator.may_use_next_hop(replacement)
+            ):
+                raise VerificationError(f"operator_id {self.operator_id} may not drain {target}")
 
 
 @dataclass(frozen=True)
@@ -141,8 +168,9 @@ class OperatorKey:
         secret = Ed25519PrivateKey.from_private_bytes(bytes.fromhex(fields["operator_secret"]))
         return cls(fields["operator_id"], secret)
 
-    def sign_request(self, cluster: Cluster, updates: Iterable[Update]) -> Request:
-        request = Request(cluster.epoch, self.operator_id, tuple(updates), b"")
+    def sign_request(self, cluster: Cluster, updates: Iterable[Update], **fields: Any) -> Request:
+        """`fields` are the `origin_id` or the `control` of the request."""
+        request = Request(cluster.epoch, self.operator_id, tuple(updates), b"", **fields)
         for update in request.updates:
             if update.route:
                 update.route.check_next_hops()

@@ -20,10 +20,10 @@ MAX_WEIGHT = 255
 # Marks a discard or weighted route in `family_bits`.
 EXTENDED_BIT = 0x200
 MAX_DIGIT_COUNT = 131
-BOOT_KIND = 2
+CANDIDATE_KIND, LEASE_KIND, TICK_KIND, ORIGIN_DRAIN_KIND, NEXT_HOP_DRAIN_KIND = 3, 5, 6, 7, 8
 MAX_KEY_SIZE = 33
-# By the key's first byte: IPv4 prefix, IPv6 prefix, boot record.
-KEY_SIZES = {0: 6, 1: 18, BOOT_KIND: MAX_KEY_SIZE}
+# By the key's first byte, its kind.
+KEY_SIZES = dict(enumerate([6, 18, MAX_KEY_SIZE, 8, 20, 3, 3, 3, 17]))
 
 
 def to_canonical(address: Address) -> Address:
@@ -116,8 +116,19 @@ class Entry:
         return cls(epoch, version, operator_id, route)
 
 
-def encode_key(prefix: Prefix) -> bytes:
-    return bytes([prefix.version == 6]) + prefix.network_address.packed + bytes([prefix.prefixlen])
+def encode_key(prefix: Prefix, origin_id: int = 0) -> bytes:
+    """Origin 0 is `default`."""
+    kind = (prefix.version == 6) + (CANDIDATE_KIND if origin_id else 0)
+    key = bytes([kind]) + prefix.network_address.packed + bytes([prefix.prefixlen])
+    return key + origin_id.to_bytes(2) if origin_id else key
+
+
+def encode_control_key(kind: int, index: int) -> bytes:
+    return bytes([kind]) + index.to_bytes(2)
+
+
+def encode_mapped_address(address: Address) -> bytes:
+    return address.packed if address.version == 6 else bytes(10) + b"\xff\xff" + address.packed
 
 
 def decode_key(key: bytes) -> Prefix:
@@ -158,8 +169,15 @@ class Proof:
             raise VerificationError(f"proof does not cover key {key.hex()}")
         return b""
 
-    def get_entry(self, prefix: Prefix) -> Entry | None:
-        value = self.get_value(encode_key(prefix))
+    def get_range(self, key_start: bytes) -> dict[bytes, bytes]:
+        """Returns every record of the table whose key begins with `key_start`."""
+        bits = format_bits(key_start)
+        if any(path.startswith(bits) or bits.startswith(path) for path in self.pruned_hashes):
+            raise VerificationError(f"proof does not cover the keys from {key_start.hex()}")
+        return {key: value for key, value in self.records.items() if key.startswith(key_start)}
+
+    def get_entry(self, prefix: Prefix, origin_id: int = 0) -> Entry | None:
+        value = self.get_value(encode_key(prefix, origin_id))
         return Entry.decode(value) if value else None
 
     def find_longest_match(self, address: Address) -> tuple[Prefix, Entry] | None:

@@ -6,6 +6,7 @@
 mod calls;
 mod cluster;
 mod errors;
+mod origins;
 mod reads;
 mod receipts;
 mod runtime;

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use curlew_storage::files;
-use curlew_types::{Author, Outcome, Receipt, WireCertificate, WireRequest, encode_borsh};
+use curlew_types::{Outcome, Receipt, WireCertificate, WireRequest, encode_borsh};
 use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::types::PyString;
@@ -86,11 +86,9 @@ pub fn decode_certificate(data: &[u8]) -> PyResult<CertificateFields> {
 #[pyfunction]
 pub fn decode_request(py: Python<'_>, data: &[u8]) -> PyResult<RequestFields> {
     let request = WireRequest::decode(data).map_err(build_verification_error)?;
-    let Author::Operator(operator_id) = request.get_author() else {
-        let author = request.get_author();
-        let message = format!("the request's author is {author}, expected an operator");
-        return Err(build_verification_error(message));
-    };
+    let operator_id = (request.get_operator_id()).ok_or_else(|| {
+        build_verification_error("the request is a node's, expected an operator's")
+    })?;
     let mut builder = ValueBuilder::new(py);
     let updates = request.iter_updates().map(|update| {
         let route = builder.build_route(update.route.as_ref())?;

@@ -1,51 +1,95 @@
 //! A whole table, whose routes become Python objects only when they are asked for.
 
-use curlew_table::{Entry, KeyRange, Prefix, Record, Route};
+use std::sync::Arc;
+
+use curlew_client::Client;
+use curlew_table::{Entry, OriginId, Prefix, Route};
+use curlew_types::{Cluster, Hash, Labels, SelectedTable, View};
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
 
+use crate::errors::build_value_error;
+use crate::origins::{SelectionFields, build_selection};
 use crate::values::{ValueBuilder, extract_address, extract_prefix};
 
 /// The Python objects of one part take a few milliseconds to build.
 const PART_SIZE: usize = 2048;
 
+/// The routes that one reader selects in a view.
 #[pyclass(frozen, module = "curlew._native")]
-pub struct Table(pub curlew_table::Table);
+#[derive(Clone)]
+pub struct Table {
+    selected: SelectedTable,
+    /// The view's epoch or a later one, and the hash of the view's.
+    cluster: Arc<Cluster>,
+    cluster_hash: Hash,
+}
+
+impl Table {
+    pub fn new(client: &Client, view: &View, labels: &Labels) -> Self {
+        Self {
+            selected: client.select_routes(view, labels.clone()),
+            cluster: Arc::clone(client.get_cluster()),
+            cluster_hash: view.get_certificate().get_header().cluster_hash,
+        }
+    }
+
+    fn get_cluster(&self) -> &Cluster {
+        self.cluster.select_epoch(self.cluster_hash)
+    }
+}
 
 #[pymethods]
 impl Table {
     #[getter]
     fn root(&self) -> [u8; 32] {
-        self.0.get_root().0
+        self.selected.get_table().get_root().0
     }
 
-    #[getter]
-    fn route_count(&self) -> usize {
-        self.0.get_route_count()
+    fn count_routes(&self) -> usize {
+        match self.selected.get_table() {
+            table if table.has_origin_records() => self.selected.iter_routes().count(),
+            table => table.get_route_count(),
+        }
     }
 
     fn get_entry(&self, prefix: &Bound<'_, PyAny>) -> PyResult<Py<PyAny>> {
-        let entry = self.0.get_entry(&extract_prefix(prefix)?);
+        let entry = self.selected.get_entry(&extract_prefix(prefix)?);
         ValueBuilder::new(prefix.py()).build_entry(entry.as_ref())
+    }
+
+    fn get_candidates(&self, prefix: &Bound<'_, PyAny>) -> PyResult<SelectionFields> {
+        let candidates = (self.selected.get_table()).list_candidates(&extract_prefix(prefix)?);
+        let explanation = self.selected.get_selector().explain_selection(&candidates);
+        build_selection(prefix.py(), &explanation, self.get_cluster())
     }
 
     fn lookup_address(
         &self,
         address: &Bound<'_, PyAny>,
     ) -> PyResult<Option<(Py<PyAny>, Py<PyAny>)>> {
-        let longest_match = self.0.find_longest_match(extract_address(address)?);
+        let longest_match = self.selected.find_longest_match(extract_address(address)?);
         ValueBuilder::new(address.py()).build_match(longest_match)
     }
 
-    fn open_cursor(&self) -> EntryCursor {
-        EntryCursor {
-            table: self.0.clone(),
-            remaining_range: Some(KeyRange::FULL),
-        }
+    /// Reads the entries of `origin`, or else the selected ones.
+    fn open_cursor(&self, origin: Option<&str>) -> PyResult<EntryCursor> {
+        let origin_id = origin.map(|name| self.get_cluster().find_origin_id(name));
+        Ok(EntryCursor {
+            table: self.selected.clone(),
+            origin_id: origin_id.transpose().map_err(build_value_error)?,
+            next_prefix: Some(Prefix::MIN),
+        })
     }
 
-    fn find_changes(&self, previous: &Self) -> ChangeCursor {
-        ChangeCursor::new(&self.0, &previous.0)
+    pub fn find_changes(&self, previous: &Self) -> ChangeCursor {
+        let prefixes = self.selected.list_changed_prefixes(&previous.selected);
+        let changes = prefixes.into_iter().filter_map(|prefix| {
+            let [route, previous_route] =
+                [self, previous].map(|table| table.selected.get_entry(&prefix)?.route);
+            (route != previous_route).then_some((prefix, route))
+        });
+        ChangeCursor(Vec::from_iter(changes).into_iter())
     }
 }
 
@@ -54,8 +98,9 @@ type Pairs = Vec<(Py<PyAny>, Py<PyAny>)>;
 /// Reads a table's entries in parts, in prefix order. A part may be empty, and `None` is the end.
 #[pyclass(module = "curlew._native")]
 pub struct EntryCursor {
-    table: curlew_table::Table,
-    remaining_range: Option<KeyRange>,
+    table: SelectedTable,
+    origin_id: Option<OriginId>,
+    next_prefix: Option<Prefix>,
 }
 
 #[pymethods]
@@ -86,13 +131,17 @@ impl EntryCursor {
 
 impl EntryCursor {
     fn read_part(&mut self) -> Option<Vec<(Prefix, Entry)>> {
-        let part;
-        (part, self.remaining_range) = self.table.read_range(self.remaining_range?, PART_SIZE);
-        let entries = part.iter().filter_map(|record| match record {
-            Record::Route(prefix, entry) => Some((prefix, entry)),
-            _ => None,
+        let mut rows = (self.table.get_table()).iter_candidates(self.next_prefix?, Prefix::MAX);
+        let entries = (rows.by_ref().take(PART_SIZE)).filter_map(|(prefix, candidates)| {
+            let entry = match self.origin_id {
+                None => self.table.get_entry(&prefix)?,
+                Some(id) => candidates.into_iter().find(|(other, _)| *other == id)?.1,
+            };
+            Some((prefix, entry))
         });
-        Some(entries.collect())
+        let entries = entries.collect();
+        self.next_prefix = rows.next().map(|(prefix, _)| prefix);
+        Some(entries)
     }
 }
 
@@ -100,18 +149,6 @@ impl EntryCursor {
 #[pyclass(module = "curlew._native")]
 #[derive(Default)]
 pub struct ChangeCursor(std::vec::IntoIter<(Prefix, Option<Route>)>);
-
-impl ChangeCursor {
-    pub fn new(table: &curlew_table::Table, previous: &curlew_table::Table) -> Self {
-        let prefixes = table.list_changed_prefixes(previous).into_iter();
-        let changes = prefixes.filter_map(|prefix| {
-            let [route, previous_route] =
-                [table, previous].map(|table| table.get_entry(&prefix)?.route);
-            (route != previous_route).then_some((prefix, route))
-        });
-        Self(Vec::from_iter(changes).into_iter())
-    }
-}
 
 #[pymethods]
 impl ChangeCursor {

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_client::follower::FollowerStatus;
-use curlew_client::{Error, ViewWatch};
-use curlew_types::{View, encode_borsh};
+use curlew_client::{Client, Error, ViewWatch};
+use curlew_types::{Certificate, Labels, encode_borsh};
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
 use tokio::runtime::Handle;
@@ -16,13 +16,13 @@ use tokio_util::sync::CancellationToken;
 use crate::calls::{Call, CallQueue};
 use crate::errors::{build_closed_error, convert_client_error};
 use crate::runtime::Owner;
-use crate::table::{ChangeCursor, Table};
+use crate::table::Table;
 
 /// The last view is repeated after this long without a new one.
 const REPEAT_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The newest view, or the error that has ended the task.
-type ViewResult = Result<View, Arc<Error>>;
+type ViewResult = Result<(Table, Certificate), Arc<Error>>;
 
 #[pyclass(frozen, module = "curlew._native")]
 pub struct Watch {
@@ -35,14 +35,26 @@ pub struct Watch {
 
 impl Watch {
     /// Follows `source` on the current worker until `closing` is cancelled.
-    pub fn start(mut source: ViewWatch, closing: CancellationToken) -> Self {
-        let (sender, mut views) = watch::channel(Ok(source.get_view().clone()));
+    pub fn start(
+        client: Client,
+        mut source: ViewWatch,
+        labels: Arc<Labels>,
+        closing: CancellationToken,
+    ) -> Self {
+        let select_view = move |source: &ViewWatch| {
+            let view = source.get_view();
+            Ok((
+                Table::new(&client, view, &labels),
+                view.get_certificate().clone(),
+            ))
+        };
+        let (sender, mut views) = watch::channel(select_view(&source));
         views.mark_changed();
         let status = source.watch_status();
         let task = tokio::spawn(closing.run_until_cancelled_owned(async move {
             loop {
                 match source.wait_for_view().await {
-                    Ok(()) => drop(sender.send_replace(Ok(source.get_view().clone()))),
+                    Ok(()) => drop(sender.send_replace(select_view(&source))),
                     Err(error @ Error::Io(_)) => break drop(sender.send(Err(Arc::new(error)))),
                     // The follower keeps trying, and its status has the cause.
                     Err(_) => {}
@@ -68,10 +80,7 @@ impl Watch {
             let message = "this watch belongs to the parent process, so call watch_table again";
             return Err(PyRuntimeError::new_err(message));
         }
-        let (views, previous) = (
-            Arc::clone(&self.views),
-            previous.map(|table| table.0.clone()),
-        );
+        let (views, previous) = (Arc::clone(&self.views), previous.cloned());
         let receive = async move {
             let mut views = views.lock().await;
             match tokio::time::timeout(REPEAT_INTERVAL, views.changed()).await {
@@ -79,12 +88,14 @@ impl Watch {
                 Err(_) => return Ok(None),
             }
             let view = views.borrow_and_update().clone();
-            let view = view.map_err(|error| convert_client_error(&error))?;
+            let (table, certificate) = view.map_err(|error| convert_client_error(&error))?;
             let task = tokio::task::spawn_blocking(move || {
-                let changes = previous.map(|table| ChangeCursor::new(view.get_table(), &table));
-                let certificate = encode_borsh(view.get_certificate());
-                let table = Table(view.get_table().clone());
-                (table, changes.unwrap_or_default(), certificate)
+                let changes = previous.map(|previous| table.find_changes(&previous));
+                (
+                    table,
+                    changes.unwrap_or_default(),
+                    encode_borsh(&certificate),
+                )
             });
             Ok(Some(task.await.map_err(std::io::Error::from)?))
         };

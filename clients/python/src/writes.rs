@@ -1,37 +1,62 @@
 //! The writes of a session, and the Python objects of their results.
 
+use std::collections::HashMap;
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
-use curlew_client::{BatchCommit, BatchWriter, Client, Error, RouteChange, WriteCommit, Writer};
-use curlew_types::{Height, OperatorKey, encode_borsh};
+use curlew_client::{
+    BatchCommit, BatchResult, BatchWriter, Client, Error, Result, RouteChange, WriteCommit, Writer,
+};
+use curlew_table::{DrainState, DrainTarget, OriginId};
+use curlew_types::{DEFAULT_ORIGIN_NAME, Height, OperatorKey, encode_borsh};
+use futures::future::{Either, join_all};
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use tokio::runtime::Handle;
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
 
 use crate::calls::{Call, CallQueue};
-use crate::errors::{build_value_error, convert_client_error};
+use crate::errors::{build_closed_error, build_value_error, convert_client_error};
 use crate::lock;
+use crate::origins::{find_origin_id, get_origin_id};
 use crate::receipts::{build_outcomes, encode_receipt};
 use crate::runtime::select_worker;
 
+/// Python restarts the renewals after this many results, so a lease ends if its event loop hangs.
+const RENEWALS_PER_CALL: usize = 3;
+
 pub struct Writes {
-    writer: BatchWriter,
-    /// One worker runs the writer and its calls, so that they need not wake each other's threads.
+    client: Client,
+    key: OperatorKey,
+    timeout: Duration,
+    writers: Mutex<HashMap<OriginId, BatchWriter>>,
+    /// One worker runs the writers and their calls, so that they need not wake each other's threads.
     worker: Handle,
+    /// The calls that no writer tracks.
+    other_calls: TaskTracker,
     /// The `curlew.Commit` of each request whose callers have not all taken their results.
     commits: Mutex<Vec<(Weak<WriteCommit>, Py<PyAny>)>>,
     receipt_height: Mutex<Height>,
 }
 
+/// A request without route changes.
+pub enum Control {
+    Renewal,
+    OriginDrain(DrainState),
+    NextHopDrain(DrainTarget, DrainState),
+}
+
 impl Writes {
-    pub fn open(client: Client, key: OperatorKey, timeout: Duration) -> PyResult<Self> {
-        let worker = select_worker()?;
-        let _context = worker.enter();
-        let writer = Writer::open(client, key).map_err(|error| convert_client_error(&error))?;
+    pub fn new(client: Client, key: OperatorKey, timeout: Duration) -> PyResult<Self> {
         Ok(Self {
-            writer: BatchWriter::start(writer, timeout),
-            worker: worker.clone(),
+            client,
+            key,
+            timeout,
+            writers: Mutex::default(),
+            worker: select_worker()?,
+            other_calls: TaskTracker::new(),
             commits: Mutex::default(),
             receipt_height: Mutex::default(),
         })
@@ -42,25 +67,36 @@ impl Writes {
         *lock(&self.receipt_height)
     }
 
-    pub fn close(&self) -> impl Future<Output = ()> + use<> {
-        self.writer.close()
+    /// Waits until each call has its result.
+    pub async fn close(&self) {
+        self.other_calls.close();
+        self.other_calls.wait().await;
+        let closings = Vec::from_iter(lock(&self.writers).values().map(BatchWriter::close));
+        join_all(closings).await;
     }
 
     /// The result is a `curlew.Commit`.
-    pub fn submit_changes(self: Arc<Self>, queue: &CallQueue, changes: Vec<RouteChange>) -> Call {
-        let (submission, worker) = (
-            self.writer.submit_changes_alone(changes),
-            self.worker.clone(),
-        );
-        queue.start_call(&worker, submission, move |py, result| {
+    pub fn submit_changes(
+        self: Arc<Self>,
+        queue: &CallQueue,
+        origin: &str,
+        changes: Vec<RouteChange>,
+    ) -> Call {
+        let submission = self.submit_call(origin, changes, false);
+        queue.start_call(&self.worker.clone(), submission, move |py, result| {
             let part = result.map_err(|error| convert_client_error(&error))?;
             self.build_commit(py, &part.commit)
         })
     }
 
     /// The result is a `curlew.Commit`, and the index of the change in it.
-    pub fn submit_change(self: Arc<Self>, queue: &CallQueue, change: RouteChange) -> Call {
-        let submission = self.writer.submit_changes(vec![change.clone()]);
+    pub fn submit_change(
+        self: Arc<Self>,
+        queue: &CallQueue,
+        origin: &str,
+        change: RouteChange,
+    ) -> Call {
+        let submission = self.submit_call(origin, vec![change.clone()], true);
         queue.start_call(&self.worker.clone(), submission, move |py, result| {
             let part = result.map_err(|error| self.convert_change_error(&change, &error))?;
             let index = part.update_range.start;
@@ -68,10 +104,109 @@ impl Writes {
         })
     }
 
-    /// A change that the operator's policy forbids raises `ValueError`.
-    fn convert_change_error(&self, change: &RouteChange, error: &Error) -> PyErr {
-        match (error, self.writer.check_change(change)) {
-            (Error::Unauthorized(_), Err(violation)) => build_value_error(violation),
+    /// The result is a `curlew.Commit`.
+    pub fn submit_control(
+        self: Arc<Self>,
+        queue: &CallQueue,
+        origin: Option<String>,
+        control: Control,
+    ) -> Call {
+        let writes = Arc::clone(&self);
+        let submission = self.other_calls.track_future(async move {
+            let origin = origin.as_deref().unwrap_or(DEFAULT_ORIGIN_NAME);
+            let writer = writes.find_writer(origin).await?;
+            let writer = writer.get_writer()?;
+            let commit = match control {
+                Control::Renewal => writer.renew_lease().await,
+                Control::OriginDrain(state) => {
+                    (writer.set_drain(DrainTarget::Origin(writer.get_origin_id()), state)).await
+                }
+                Control::NextHopDrain(target, state) => writer.set_drain(target, state).await,
+            }?;
+            Ok::<_, Arc<Error>>(WriteCommit {
+                outcomes: commit.outcomes,
+                receipts: vec![commit.receipt],
+                certificate: commit.certificate,
+                node: commit.node,
+            })
+        });
+        queue.start_call(&self.worker.clone(), submission, move |py, result| {
+            self.build_commit(py, &result.map_err(|error| convert_client_error(&error))?)
+        })
+    }
+
+    /// Renews the lease of `origin` for `RENEWALS_PER_CALL` results, and logs transient failures.
+    pub fn keep_lease(
+        self: Arc<Self>,
+        queue: &CallQueue,
+        origin: String,
+        closing: CancellationToken,
+    ) -> Call {
+        let worker = self.worker.clone();
+        let renewals = closing.run_until_cancelled_owned(async move {
+            let (writer, mut result_count) = (self.find_writer(&origin).await?, 0);
+            let handle_result = |result: Result<_>| {
+                match result {
+                    Err(error @ (Error::Unavailable(_) | Error::Overloaded(_))) => {
+                        tracing::warn!("a renewal of the lease of origin {origin} failed: {error}");
+                    }
+                    Err(error) => return Err(Err(Arc::new(error))),
+                    Ok(_) => {}
+                }
+                result_count += 1;
+                (result_count < RENEWALS_PER_CALL)
+                    .then_some(())
+                    .ok_or(Ok(()))
+            };
+            let Err(result) = writer.get_writer()?.keep_lease(handle_result).await;
+            result
+        });
+        queue.start_call(&worker, renewals, |_, result| {
+            (result.ok_or_else(build_closed_error)?).map_err(|error| convert_client_error(&error))
+        })
+    }
+
+    /// Issues `changes` now, also if only a later epoch than the known one has `origin`.
+    fn submit_call(
+        self: &Arc<Self>,
+        origin: &str,
+        changes: Vec<RouteChange>,
+        is_shareable: bool,
+    ) -> impl Future<Output = BatchResult> + use<> {
+        let issued_at = Instant::now();
+        let submit =
+            move |writer: BatchWriter| writer.submit_call(changes, issued_at, is_shareable);
+        if let Ok(writer) = get_origin_id(&self.client, origin).and_then(|id| self.get_writer(id)) {
+            return Either::Left(submit(writer));
+        }
+        let (writes, origin) = (Arc::clone(self), origin.to_owned());
+        let submission = async move { submit(writes.find_writer(&origin).await?).await };
+        Either::Right(Box::pin(self.other_calls.track_future(submission)))
+    }
+
+    async fn find_writer(&self, origin: &str) -> Result<BatchWriter> {
+        self.get_writer(find_origin_id(&self.client, origin).await?)
+    }
+
+    /// Opens the writer at its first use.
+    fn get_writer(&self, origin_id: OriginId) -> Result<BatchWriter> {
+        let mut writers = lock(&self.writers);
+        if let Some(writer) = writers.get(&origin_id) {
+            return Ok(writer.clone());
+        }
+        let _context = self.worker.enter();
+        let writer = Writer::open_for_origin(self.client.clone(), self.key.clone(), origin_id)?;
+        let writer = BatchWriter::start(writer, self.timeout);
+        writers.insert(origin_id, writer.clone());
+        Ok(writer)
+    }
+
+    /// A change that the operator's scopes or limits forbid raises `ValueError`.
+    fn convert_change_error(&self, (prefix, route): &RouteChange, error: &Error) -> PyErr {
+        let policy = (self.client.get_cluster()).get_policy(self.key.get_operator_id());
+        let check = policy.map(|policy| policy.check_change(*prefix, route.as_ref()));
+        match (error, check) {
+            (Error::Unauthorized(_), Ok(Err(violation))) => build_value_error(violation),
             _ => convert_client_error(error),
         }
     }

@@ -5,11 +5,13 @@ from curlew.certificate import Certificate, Height
 from curlew.client import ChangeResult, Client, Read, TableUpdate
 from curlew.config import ClientConfig
 from curlew.errors import RequestError, VerificationError
+from curlew.origins import Candidate, Origin, OriginStates, Selection
 from curlew.receipt import Commit, Receipt, Request, Update
 from curlew.route import Entry, Route
 from curlew.table import Table
 
 __all__ = [
+    "Candidate",
     "Certificate",
     "ChangeResult",
     "Client",
@@ -18,11 +20,14 @@ __all__ = [
     "Commit",
     "Entry",
     "Height",
+    "Origin",
+    "OriginStates",
     "Read",
     "Receipt",
     "Request",
     "RequestError",
     "Route",
+    "Selection",
     "Table",
     "TableUpdate",
     "Update",

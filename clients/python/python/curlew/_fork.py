@@ -7,7 +7,7 @@ from contextlib import suppress
 from curlew import _native
 
 # The files whose locks make later commands wait for a writer (docs/command-line.md).
-QUEUE_LOCK_PATTERN = re.compile(r"/[0-9a-f]{64}\.queued/[^/]+$")
+QUEUE_LOCK_PATTERN = re.compile(r"/[0-9a-f]{64}(\.origin-\d+)?\.queued/[^/]+$")
 
 
 def release_queue_locks() -> None:

@@ -4,13 +4,15 @@ import asyncio
 import logging
 from collections.abc import AsyncGenerator, Iterable, Mapping
 from dataclasses import dataclass, replace
-from typing import Generic, Self, TypeVar
+from functools import partial
+from typing import Generic, NoReturn, Self, TypeVar
 
 from curlew import _native
 from curlew._calls import run_call
 from curlew._fork import register_fork_handlers
 from curlew.certificate import Certificate, build_certificate
 from curlew.config import ClientConfig
+from curlew.origins import Origin, OriginStates, Selection
 from curlew.receipt import Commit, Outcome
 from curlew.route import Address, Entry, Prefix, Route
 from curlew.table import Table
@@ -50,15 +52,22 @@ class Client:
     """With `fresh`, a read includes every receipt that existed at its start, and needs a quorum.
 
     A call is repeated for `timeout_s` while the nodes are unavailable, and a write for at least
-    3.3 s. Any thread, event loop or forked child may use a client.
+    3.3 s. Any thread, event loop or forked child may use a client. Reads select routes for the
+    configured region and for `labels`.
     """
 
-    def __init__(self, config: ClientConfig, timeout_s: float | None = None) -> None:
+    def __init__(
+        self,
+        config: ClientConfig,
+        timeout_s: float | None = None,
+        *,
+        labels: Mapping[str, str] | None = None,
+    ) -> None:
         if timeout_s is not None and not timeout_s > 0:
             raise ValueError(f"timeout_s is {timeout_s}, expected a positive number or None")
         self._config = config
-        self._timeout_s = timeout_s or 0.0
-        self._session = _native.Session(config, self._timeout_s)
+        self._open_session = partial(_native.Session, config, timeout_s or 0.0, dict(labels or {}))
+        self._session = self._open_session()
         self._is_closed = False
 
     @property
@@ -78,24 +87,65 @@ class Client:
         if not self._session.is_inherited:
             await run_call(self._session.close)
 
-    async def submit_changes(self, changes: Mapping[PrefixKey, Route | None]) -> Commit:
+    async def submit_changes(
+        self, changes: Mapping[PrefixKey, Route | None], *, origin: str = "default"
+    ) -> Commit:
         """Commits `changes` atomically, above earlier writes and below later ones."""
-        return await run_call(self._get_session().submit_changes, changes.items())
+        return await run_call(self._get_session().submit_changes, changes.items(), origin)
 
-    async def submit_change(self, prefix: Prefix, route: Route | None) -> ChangeResult:
+    async def submit_change(
+        self, prefix: Prefix, route: Route | None, *, origin: str = "default"
+    ) -> ChangeResult:
         """Commits one change, in one signed request with those of concurrent calls.
 
         Of two concurrent changes of a prefix, that of the later call wins. An invalid or refused
         change fails alone.
         """
-        commit, index = await run_call(self._get_session().submit_change, prefix, route)
+        commit, index = await run_call(self._get_session().submit_change, prefix, route, origin)
         return ChangeResult(commit.outcomes[index], commit)
 
+    async def renew_lease(self, origin: str) -> Commit:
+        return await run_call(self._get_session().renew_lease, origin)
+
+    async def keep_lease(self, origin: str) -> NoReturn:
+        """Renews the lease until it is cancelled, or the event loop stops running.
+
+        It logs the failures that a later renewal may not have, and raises the others.
+        """
+        while True:
+            await run_call(self._get_session().keep_lease, origin)
+
+    async def drain_origin(self, origin: str) -> Commit:
+        return await run_call(self._get_session().set_origin_drain, origin, True)
+
+    async def undrain_origin(self, origin: str) -> Commit:
+        return await run_call(self._get_session().set_origin_drain, origin, False)
+
+    async def drain_next_hop(self, next_hop: Address, *, to: Address | None = None) -> Commit:
+        """Makes readers leave `next_hop` out of every route, or replace it with `to`."""
+        return await run_call(self._get_session().set_next_hop_drain, next_hop, True, to)
+
+    async def undrain_next_hop(self, next_hop: Address) -> Commit:
+        return await run_call(self._get_session().set_next_hop_drain, next_hop, False, None)
+
+    async def get_origin_states(self, *, fresh: bool = False) -> Read[OriginStates]:
+        states, certificate = await run_call(self._get_session().get_origin_states, fresh)
+        lease_clock_ms, origins, drains = states
+        origins_by_name = {fields[0]: Origin(*fields) for fields in origins}
+        value = OriginStates(lease_clock_ms, origins_by_name, dict(drains))
+        return Read(value, build_certificate(certificate))
+
     async def get_entries(
-        self, prefixes: Iterable[Prefix], *, fresh: bool = False
+        self, prefixes: Iterable[Prefix], *, fresh: bool = False, origin: str | None = None
     ) -> Read[list[Entry | None]]:
-        entries, certificate = await run_call(self._get_session().get_entries, prefixes, fresh)
+        """Reads the selected entries, or with `origin` that origin's own."""
+        start_call = self._get_session().get_entries
+        entries, certificate = await run_call(start_call, prefixes, origin, fresh)
         return Read(entries, build_certificate(certificate))
+
+    async def get_candidates(self, prefix: Prefix, *, fresh: bool = False) -> Read[Selection]:
+        fields, certificate = await run_call(self._get_session().get_candidates, prefix, fresh)
+        return Read(Selection._from_fields(*fields), build_certificate(certificate))
 
     async def lookup_address(
         self, address: Address, *, fresh: bool = False
@@ -135,5 +185,5 @@ class Client:
         if self._is_closed:
             raise RuntimeError("the client is closed")
         if self._session.is_inherited:
-            self._session = _native.Session(self._config, self._timeout_s)
+            self._session = self._open_session()
         return self._session

@@ -68,6 +68,21 @@ pub struct ProvenCandidates {
     pub candidates: Vec<(Prefix, Vec<Candidate>)>,
 }
 
+impl ProvenCandidates {
+    /// Returns the selected entry of each prefix.
+    pub fn select_entries(&self) -> Vec<Option<Entry>> {
+        (self.candidates.iter())
+            .map(|(_, candidates)| Some(self.selector.select_entry(candidates)?.entry))
+            .collect()
+    }
+
+    /// For the result of [`Client::lookup_candidates`].
+    pub fn find_longest_match(self) -> Option<(Prefix, Entry)> {
+        let (prefix, selected) = self.selector.find_longest_match(self.candidates)?;
+        Some((prefix, selected.entry))
+    }
+}
+
 /// What all reads of one client share.
 pub struct ReadState {
     selector: Mutex<NodeSelector>,
@@ -111,20 +126,13 @@ impl Client {
     /// Reads the selected entries of `prefixes`, in their order, from one view.
     pub async fn read_prefixes(&self, prefixes: &[Prefix]) -> Result<Read<Vec<Option<Entry>>>> {
         let read = self.read_candidates(prefixes, Labels::new()).await?;
-        Ok(read.map_value(|proven| {
-            (proven.candidates.iter())
-                .map(|(_, candidates)| Some(proven.selector.select_entry(candidates)?.entry))
-                .collect()
-        }))
+        Ok(read.map_value(|proven| proven.select_entries()))
     }
 
     /// Reads the longest prefix that contains `address` and has a route, with its selected entry.
     pub async fn lookup_address(&self, address: IpAddr) -> Result<Read<Option<(Prefix, Entry)>>> {
         let read = self.lookup_candidates(address, Labels::new()).await?;
-        Ok(read.map_value(|proven| {
-            let (prefix, selected) = proven.selector.find_longest_match(proven.candidates)?;
-            Some((prefix, selected.entry))
-        }))
+        Ok(read.map_value(ProvenCandidates::find_longest_match))
     }
 
     /// Reads the candidates of `prefixes`, in their order, for a reader with `labels`.

@@ -94,21 +94,11 @@ impl BatchWriter {
         &self,
         changes: Vec<RouteChange>,
     ) -> impl Future<Output = BatchResult> + use<> {
-        self.submit_call(changes, true)
+        self.submit_call(changes, Instant::now(), true)
     }
 
-    /// Like [`Self::submit_changes`], in a request that holds no other call's changes.
-    pub fn submit_changes_alone(
-        &self,
-        changes: Vec<RouteChange>,
-    ) -> impl Future<Output = BatchResult> + use<> {
-        self.submit_call(changes, false)
-    }
-
-    /// Checks a change against the operator's policy in the newest known epoch.
-    pub fn check_change(&self, (prefix, route): &RouteChange) -> Result<(), Arc<Error>> {
-        let writer = &self.submitter.as_ref().map_err(Arc::clone)?.writer;
-        Ok(writer.build_policy_check()?(*prefix, route.as_ref())?)
+    pub fn get_writer(&self) -> Result<&Writer, Arc<Error>> {
+        Ok(&self.submitter.as_ref().map_err(Arc::clone)?.writer)
     }
 
     /// Refuses later calls of all clones, and waits until each earlier one has its result.
@@ -118,12 +108,15 @@ impl BatchWriter {
         async move { unfinished_calls.wait().await }
     }
 
-    fn submit_call(
+    /// Like [`Self::submit_changes`], for changes that rank by `issued_at`. Unless the call
+    /// `is_shareable`, its request holds no other call's changes.
+    pub fn submit_call(
         &self,
         changes: Vec<RouteChange>,
+        issued_at: Instant,
         is_shareable: bool,
     ) -> impl Future<Output = BatchResult> + use<> {
-        let result = self.enqueue_call(changes, is_shareable);
+        let result = self.enqueue_call(changes, issued_at, is_shareable);
         async {
             (result?.await).map_err(|_| {
                 Error::Unavailable("the runtime of this BatchWriter has ended".into())
@@ -134,6 +127,7 @@ impl BatchWriter {
     fn enqueue_call(
         &self,
         changes: Vec<RouteChange>,
+        issued_at: Instant,
         is_shareable: bool,
     ) -> Result<oneshot::Receiver<BatchResult>, Arc<Error>> {
         if !(1..=MAX_REQUEST_UPDATE_COUNT).contains(&changes.len()) {
@@ -142,11 +136,11 @@ impl BatchWriter {
                 changes.len()
             ))));
         }
-        let (issued_at, token) = (Instant::now(), self.unfinished_calls.token());
+        let token = self.unfinished_calls.token();
         if self.unfinished_calls.is_closed() {
             return Err(Error::InvalidRequest("this BatchWriter is closed".into()).into());
         }
-        let writer = &self.submitter.as_ref().map_err(Arc::clone)?.writer;
+        let writer = self.get_writer()?;
         let (result, receiver) = oneshot::channel();
         let call = Call {
             changes,

@@ -8,7 +8,7 @@ import random
 import shutil
 import socket
 import tomllib
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from contextlib import chdir, closing
 from pathlib import Path
 from typing import Any
@@ -186,7 +186,13 @@ class Deployment:
         )
         return path, output["fingerprint"]
 
-    async def change_epoch(self, revoked_credential: str, *, collects_tombstones: bool) -> None:
+    async def change_epoch(
+        self,
+        revoked_credential: str,
+        *,
+        collects_tombstones: bool,
+        edit_plan: Callable[[dict[str, Any]], None] = lambda _: None,
+    ) -> None:
         """Also revokes the testnet's restricted operator."""
         plan, epoch = tomllib.loads(self.cluster_path.read_text()), self.cluster.epoch + 1
         plan |= {
@@ -201,6 +207,7 @@ class Deployment:
             plan["minimum_request_epoch"] = epoch
         for node in plan["nodes"]:
             node.pop("boot_nonce", None)
+        edit_plan(plan)
         path = self.directory / f"epoch-{epoch}.toml"
         path.write_text(tomli_w.dumps(plan))
 

@@ -44,7 +44,8 @@ impl Reads {
                 if is_fresh || client.get_minimum_height()? < receipt_height {
                     Box::pin(client.read_fresh_certificate()).await?;
                 }
-                read(client.clone()).await
+                // Each wrapper up to the task would otherwise copy this large future.
+                Box::pin(read(client.clone())).await
             };
             match (attempt.await, backoff.record_failure()) {
                 (

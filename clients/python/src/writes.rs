@@ -8,7 +8,7 @@ use curlew_client::{
     BatchCommit, BatchResult, BatchWriter, Client, Error, Result, RouteChange, WriteCommit, Writer,
 };
 use curlew_table::{DrainState, DrainTarget, OriginId};
-use curlew_types::{DEFAULT_ORIGIN_NAME, Height, OperatorKey, encode_borsh};
+use curlew_types::{ControlUpdate, DEFAULT_ORIGIN_NAME, Height, OperatorKey, encode_borsh};
 use futures::future::{Either, join_all};
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
@@ -158,7 +158,12 @@ impl Writes {
                     .then_some(())
                     .ok_or(Ok(()))
             };
-            let Err(result) = writer.get_writer()?.keep_lease(handle_result).await;
+            let writer = writer.get_writer()?;
+            writer.check_control(ControlUpdate::Renewal {
+                origin_id: writer.get_origin_id(),
+                clock_ms: 0,
+            })?;
+            let Err(result) = writer.keep_lease(handle_result).await;
             result
         });
         queue.start_call(&worker, renewals, |_, result| {

@@ -10,6 +10,7 @@ from audit.formats.encoding import Reader
 from audit.formats.table import (
     LEASE_KIND,
     MAX_NEXT_HOP_COUNT,
+    MAX_WEIGHT,
     TICK_KIND,
     Address,
     Entry,
@@ -106,7 +107,7 @@ class Selector:
         weights = dict[Address, int]()
         for next_hop, weight in zip(own, first.route.weights, strict=False):
             if next_hop:
-                weights.setdefault(next_hop, weight)
+                weights[next_hop] = min(MAX_WEIGHT, weights.get(next_hop, 0) + weight)
         backups = (next_hop for other in others for next_hop in other.next_hops)
         next_hops = tuple(dict.fromkeys(filter(None, (*own, *backups))))[:MAX_NEXT_HOP_COUNT]
         return replace(first.route, next_hops=next_hops, weights=tuple(weights.values()))

@@ -86,7 +86,7 @@ def test_advance_age_of_lookup(page, body, expected_text):
     ("fields", "expected_text"),
     [
         ({"problems": ["region east is unreachable"]}, "region east is unreachable"),
-        ({"problems": [], "entry_count": 9, "max_entry_count": 9}, "The table is full"),
+        ({"problems": ["The table is full"], "entry_count": 9}, "The table is full"),
     ],
 )
 def test_name_problem_in_banner(page, fields, expected_text):

@@ -80,7 +80,7 @@ class Relay:
             self._process = await start_curlew(
                 *("edge", "--config", self._config_path, "--data-directory", data_directory),
                 *("--listen", f"127.0.0.1:{self.http_port}", "--grpc-listen", self.grpc_address),
-                *options,
+                *("--name", self.name, *options),
                 stderr=log,
             )
         assert self._process.stdout

@@ -59,3 +59,11 @@ async def run_curlew(*arguments: object) -> tuple[int, dict[str, Any]]:
         return await process.wait(), dict(json.loads(output))
     finally:
         await kill_process(process)
+
+
+async def retry_command(*arguments: object) -> None:
+    """Repeats a command after the exit codes of `unavailable`, `overloaded` and `behind`."""
+    async with asyncio.timeout(TIMEOUT_S):
+        while (result := await run_curlew(*arguments))[0] in (4, 5, 9):
+            print(result)
+    assert result[0] == 0, result

@@ -224,11 +224,14 @@ async def test_concurrent_changes_share_signature(config):
 
 
 async def truncate_chunk(reply):
-    reply.chunk = reply.chunk[:-1]
+    name = "chunk" if hasattr(reply, "chunk") else "chunk_part"
+    setattr(reply, name, getattr(reply, name)[:-1])
 
 
 async def omit_later_chunks(reply):
-    reply.chunk = b"\xff" * 33 + reply.chunk[33:]
+    """A chunk begins with the end of its key range."""
+    name = "chunk" if hasattr(reply, "chunk") else "chunk_part"
+    setattr(reply, name, b"\xff" * 33 + getattr(reply, name)[33:])
 
 
 async def test_table_equals_export_and_certified_root_despite_faulty_chunks(proxy, deployment):
@@ -241,13 +244,13 @@ async def test_table_equals_export_and_certified_root_despite_faulty_chunks(prox
     command = ("route", "export", "--fresh", "--config", deployment.config_path)
     routes = (await run_successfully(*command))["routes"]
     expected = [(item["prefix"], item["next_hops"]) for item in routes]
-    for hooks in ({"GetChunk": truncate_chunk}, {"GetChunk": omit_later_chunks}, {}):
-        proxy.reply_hooks = hooks
+    for hook in (truncate_chunk, omit_later_chunks, None):
+        proxy.reply_hooks = {"GetChunk": hook, "GetSnapshot": hook}
         async with Client(proxy.config, TIMEOUT_S) as client:
             read = await client.read_table()
         routes = read.value.iter_routes()
         assert [(str(key), list(map(str, route.next_hops))) for key, route in routes] == expected
-    assert proxy.call_counts["GetChunk"]
+    assert proxy.call_counts["GetChunk"] + proxy.call_counts["GetSnapshot"]
 
     table = read.value
     assert table.route_count == len(expected)
@@ -338,6 +341,31 @@ async def test_read_leaves_node_whose_view_is_stale(proxy, deployment, method):
         call = client.read_table() if method == "read_table" else client.get_entries([prefix])
         assert (await call).certificate.height > stale.height
     assert not proxy.call_counts["Subscribe"]
+
+
+async def test_client_waits_for_relays(deployment, config):
+    async def list_heights():
+        return [report.installed_height for report in await client.list_relays()]
+
+    async def has_both_relays():
+        heights = await list_heights()
+        return len(heights) == 2 and all(heights)
+
+    await deployment.start_relays()
+    async with Client(config, TIMEOUT_S) as client:
+        await wait_until("the reports of both relays", has_both_relays)
+        await deployment.relays[1].stop()
+        height = (await client.submit_changes({next(PREFIXES): ROUTE})).certificate.height
+        full_delivery = asyncio.create_task(client.wait_for_relays(height))
+        await client.wait_for_relays(height, 50)
+        assert sorted(other >= height for other in await list_heights()) == [False, True]
+        assert not full_delivery.done()
+        await deployment.relays[1].restart()
+        await full_delivery
+        with pytest.raises(ValueError, match="percent is 0"):
+            await client.wait_for_relays(height, 0)
+    for relay in deployment.relays:
+        await relay.stop()
 
 
 async def test_client_follows_epoch_changes(deployment, config):

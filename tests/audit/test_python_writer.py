@@ -20,7 +20,14 @@ from audit.deployment import run_successfully
 from audit.faulty_proxy import refuse_call, wait_forever
 from audit.formats import table as audit_table
 from audit.formats.request import Request, Update
-from audit.processes import TIMEOUT_S, kill_process, run_curlew, start_curlew, wait_until
+from audit.processes import (
+    TIMEOUT_S,
+    kill_process,
+    retry_command,
+    run_curlew,
+    start_curlew,
+    wait_until,
+)
 from curlew import Client, ClientConfig, Receipt, RequestError, Route
 
 pytestmark = pytest.mark.xdist_group("python_writer")
@@ -62,14 +69,6 @@ async def check_superseded(deployment, request):
 async def change_epoch(deployment, *, collects_tombstones=False):
     fingerprint = f"{deployment.cluster.epoch:064}"
     await deployment.change_epoch(fingerprint, collects_tombstones=collects_tombstones)
-
-
-async def retry_command(*arguments):
-    """Like `retry_call`, for the exit codes of `unavailable`, `overloaded` and `behind`."""
-    async with asyncio.timeout(TIMEOUT_S):
-        while (result := await run_curlew(*arguments))[0] in (4, 5, 9):
-            print(result)
-    assert result[0] == 0, result
 
 
 @pytest.mark.parametrize("canceller", ["python", "command_line"])

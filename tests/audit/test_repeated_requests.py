@@ -4,14 +4,14 @@ import asyncio
 import itertools
 import re
 from contextlib import closing, suppress
-from ipaddress import ip_address, ip_network
+from ipaddress import ip_network
 from pathlib import Path
 
 from grpclib.const import Cardinality
 
 from audit.connection import CALL_ERRORS
 from audit.formats.request import Update
-from audit.formats.table import Route
+from audit.processes import retry_command
 from audit.rpc.updates_pb2 import SubmitStreamRequest, SubmitStreamResponse, TaggedBytes
 
 STREAM_COUNT, COPY_COUNT = 8, 33
@@ -22,11 +22,10 @@ MAX_GROWTH_MIB = 350
 async def test_unread_proofs_of_repeated_request_take_bounded_memory(deployment):
     """Each copy has 50 KB, and its proof 3.7 MB."""
     prefixes = list(itertools.islice(ip_network("8.0.0.0/6").subnets(new_prefix=24), 160_000))
-    route = Route((ip_address("192.0.2.1"),))
-    for start in range(0, len(prefixes), 10_000):
-        updates = (Update(prefix, 1, route) for prefix in prefixes[start : start + 10_000])
-        await deployment.deliver_request(deployment.sign_request(updates))
-    request = deployment.sign_request(Update(prefix, 2, None) for prefix in prefixes[::16])
+    path = deployment.directory / "routes.csv"
+    path.write_text("".join(f"{prefix},192.0.2.1\n" for prefix in prefixes))
+    await retry_command("route", "import", path, "--config", deployment.config_path)
+    request = deployment.sign_request(Update(prefix, 2**63, None) for prefix in prefixes[::16])
     await deployment.deliver_request(request)
     copies = [TaggedBytes(tag=tag, bytes=request.encode()) for tag in range(COPY_COUNT)]
     process_id = (await deployment.run_command("status"))["nodes"][0]["pid"]

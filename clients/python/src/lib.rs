@@ -9,6 +9,7 @@ mod errors;
 mod origins;
 mod reads;
 mod receipts;
+mod relays;
 mod runtime;
 mod session;
 mod table;

@@ -16,6 +16,7 @@ use crate::errors::{build_closed_error, build_value_error, convert_client_error}
 use crate::lock;
 use crate::origins::{build_selection, convert_origin_states, find_origin_id};
 use crate::reads::Reads;
+use crate::relays::{list_relays, wait_for_relays};
 use crate::runtime::{Owner, select_worker};
 use crate::table::Table;
 use crate::values::{ValueBuilder, extract_address, extract_prefix, extract_route};
@@ -239,6 +240,20 @@ impl Session {
                 encode_borsh(&read.certificate),
             ))
         })
+    }
+
+    fn list_relays(&self, queue: &CallQueue) -> PyResult<Call> {
+        self.start_read(
+            queue,
+            false,
+            |client, _| list_relays(client),
+            |_, reports| Ok(reports),
+        )
+    }
+
+    fn wait_for_relays(&self, queue: &CallQueue, height: [u64; 3], percent: f64) -> PyResult<Call> {
+        let wait = move |client, _| wait_for_relays(client, height.into(), percent);
+        self.start_read(queue, false, wait, |_, ()| Ok(()))
     }
 
     fn read_table(&self, queue: &CallQueue, is_fresh: bool) -> PyResult<Call> {

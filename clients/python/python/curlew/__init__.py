@@ -7,6 +7,7 @@ from curlew.config import ClientConfig
 from curlew.errors import RequestError, VerificationError
 from curlew.origins import Candidate, Origin, OriginStates, Selection
 from curlew.receipt import Commit, Receipt, Request, Update
+from curlew.relays import RelayReport
 from curlew.route import Entry, Route
 from curlew.table import Table
 
@@ -24,6 +25,7 @@ __all__ = [
     "OriginStates",
     "Read",
     "Receipt",
+    "RelayReport",
     "Request",
     "RequestError",
     "Route",

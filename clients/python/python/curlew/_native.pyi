@@ -33,6 +33,7 @@ __all__ = [
 _Result = TypeVar("_Result")
 _Selection: TypeAlias = tuple[list[tuple[str, CandidateState, Entry]], str | None]
 _Origin: TypeAlias = tuple[str, int, int, int, OriginState, int | None]
+_RelayReport: TypeAlias = tuple[str, list[int] | None, int, bool, dict[str, str], str | None]
 _OriginStates: TypeAlias = tuple[int, list[_Origin], list[tuple[Address, Address | None]]]
 
 @final
@@ -129,6 +130,10 @@ class Session:
     def lookup_address(
         self, queue: CallQueue, address: Address, is_fresh: bool
     ) -> Call[tuple[tuple[Prefix, Entry] | None, bytes]]: ...
+    def list_relays(self, queue: CallQueue) -> Call[list[_RelayReport]]: ...
+    def wait_for_relays(
+        self, queue: CallQueue, height: Sequence[int], percent: float
+    ) -> Call[object]: ...
     def read_table(self, queue: CallQueue, is_fresh: bool) -> Call[tuple[Table, bytes]]: ...
     def open_watch(self, queue: CallQueue, is_fresh: bool) -> Call[Watch]: ...
 

@@ -10,10 +10,11 @@ from typing import Generic, NoReturn, Self, TypeVar
 from curlew import _native
 from curlew._calls import run_call
 from curlew._fork import register_fork_handlers
-from curlew.certificate import Certificate, build_certificate
+from curlew.certificate import Certificate, Height, build_certificate
 from curlew.config import ClientConfig
 from curlew.origins import Origin, OriginStates, Selection
 from curlew.receipt import Commit, Outcome
+from curlew.relays import RelayReport
 from curlew.route import Address, Entry, Prefix, Route
 from curlew.table import Table
 
@@ -179,6 +180,23 @@ class Client:
                 yield TableUpdate(Table(table), changes, certificate)
         finally:
             watch.close()
+
+    async def wait_for_relays(self, height: Height, percent: float = 100) -> None:
+        """Waits until that share of the known relays, and at least one, has installed `height`.
+
+        It has no timeout of its own, so call it within `asyncio.timeout`.
+        """
+        if not 0 < percent <= 100:
+            raise ValueError(f"percent is {percent}, expected above 0 and at most 100")
+        await run_call(self._get_session().wait_for_relays, height, percent)
+
+    async def list_relays(self) -> list[RelayReport]:
+        """Returns the reports that a quorum of nodes holds, sorted by name."""
+        reports = await run_call(self._get_session().list_relays)
+        return [
+            RelayReport(name, Height(*height) if height else None, lag_ms, is_silent, labels, error)
+            for name, height, lag_ms, is_silent, labels, error in reports
+        ]
 
     def _get_session(self) -> _native.Session:
         """A forked child opens its own connections at its first call."""

@@ -8,7 +8,7 @@ use curlew_storage::files;
 use curlew_table::{Prefix, Table};
 use curlew_types::genesis::{DEFAULT_MAX_ENTRY_COUNT, DEFAULT_MAX_UPDATES_PER_SECOND};
 use curlew_types::{
-    Cluster, ClusterFile, DEFAULT_CLUSTER_FORMAT_VERSION, FileChange, Hash, NodeInfo,
+    CLUSTER_FORMAT_VERSION, Cluster, ClusterFile, DEFAULT_CLUSTER_FORMAT_VERSION, FileChange, Hash, NodeInfo,
     NodePublicKeys, OperatorInfo, PrefixLengths, deal_beacon, parse_toml,
 };
 use serde::Deserialize;
@@ -16,6 +16,7 @@ use serde::de::DeserializeOwned;
 
 use super::build_input_error;
 use super::keys::{AdministratorPublicFile, AuthorityPublicFile, OperatorPublicFile};
+use super::origins::{OriginSpecification, set_origins};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -30,6 +31,8 @@ struct Specification {
     nodes: Vec<NodeSpecification>,
     #[serde(default)]
     operators: Vec<OperatorSpecification>,
+    #[serde(default)]
+    origins: Vec<OriginSpecification>,
 }
 
 #[derive(Deserialize)]
@@ -52,6 +55,8 @@ struct OperatorSpecification {
     ipv4_prefix_lengths: Option<PrefixLengths>,
     ipv6_prefix_lengths: Option<PrefixLengths>,
     next_hop_scopes: Option<Vec<Prefix>>,
+    #[serde(default)]
+    may_drain_next_hops: bool,
 }
 
 /// Which tombstones an epoch change removes. The requests of their epochs expire.
@@ -107,12 +112,17 @@ pub(crate) fn assemble_text(
 }
 
 fn assemble_specification(
-    specification: Specification,
+    mut specification: Specification,
     directory: &Path,
     current: Option<&Cluster>,
     options: &PlanOptions,
 ) -> anyhow::Result<ClusterFile> {
+    let origins = std::mem::take(&mut specification.origins);
     let mut file = build_first_epoch(specification, directory).map_err(build_input_error)?;
+    set_origins(&mut file, origins, current.map(Cluster::get_file)).map_err(build_input_error)?;
+    if file.uses_origins() {
+        file.format_version = CLUSTER_FORMAT_VERSION;
+    }
     file.format_version = options
         .format_version
         .or(current.map(|current| current.get_file().format_version))
@@ -268,7 +278,7 @@ fn build_first_epoch(
             ipv4_prefix_lengths: operator.ipv4_prefix_lengths,
             ipv6_prefix_lengths: operator.ipv6_prefix_lengths,
             next_hop_scopes: operator.next_hop_scopes,
-            may_drain_next_hops: false,
+            may_drain_next_hops: operator.may_drain_next_hops,
         });
     }
     Ok(file)

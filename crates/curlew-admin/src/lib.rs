@@ -7,6 +7,7 @@ mod epoch;
 mod error;
 mod inputs;
 mod keys;
+mod origins;
 mod sign;
 
 pub use administrator::Administrator;

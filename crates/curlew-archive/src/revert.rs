@@ -7,11 +7,11 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::hash::BuildHasher;
 
 use curlew_client::{RouteChange, VersionTag};
-use curlew_table::{Entry, Prefix, Route, Table};
+use curlew_table::{DEFAULT_ORIGIN_ID, Entry, OriginId, OriginTable, Prefix, Route, Table};
 use curlew_types::{Cluster, Header, OperatorId, View, WireCertificate};
 
 use crate::rollback::{find_rollbacks, get_collection_epoch, has_collection_between};
-use crate::segment::Step;
+use crate::segment::{Segment, Step};
 use crate::{Archive, Coverage, Error, Gap, Result, Time};
 
 /// Each run of an interrupted command outranks the undecided updates of the previous one, by about
@@ -82,22 +82,71 @@ pub struct RevertPlan {
     pub gaps: Vec<Gap>,
 }
 
+impl RevertPlan {
+    /// Whether the origin needs no update, and no warning about a prefix.
+    pub fn is_empty(&self) -> bool {
+        self.routes.is_empty()
+            && self.unclaimed_routes.is_empty()
+            && self.unattributed_routes.is_empty()
+            && self.reinstated_routes.is_empty()
+            && self.uncertain_prefixes.is_empty()
+    }
+}
+
 impl Archive {
-    /// Plans to undo `selection` in `current`, which is read as the archive's last view. So the
+    /// Returns the segments from the last one that starts before `since`.
+    fn get_segments_since(&self, since: Time) -> &[Segment] {
+        let first_index = (self.segments.iter()).rposition(|segment| segment.start < since);
+        &self.segments[first_index.unwrap_or(0)..]
+    }
+
+    /// Returns a superset of the origins with a change from `since` to `current`.
+    pub fn list_changed_origins(&self, since: Time, current: &View) -> Result<BTreeSet<OriginId>> {
+        let segments = self.get_segments_since(since);
+        let (mut origin_ids, mut previous) = (BTreeSet::new(), None);
+        if segments[0].start >= since {
+            previous = Some(Table::default());
+        }
+        let mut add_table = |table: &Table| {
+            let previous = previous.replace(table.clone());
+            origin_ids.extend(
+                previous
+                    .iter()
+                    .flat_map(|previous| table.list_changed_origins(previous)),
+            );
+        };
+        for segment in segments {
+            segment.replay_steps(&self.read_steps(segment)?, &self.cluster, |_, table| {
+                add_table(table);
+                Ok(())
+            })?;
+        }
+        add_table(current.get_table());
+        Ok(origin_ids)
+    }
+
+    /// Like [`Self::plan_origin_revert`], for the origin `default`.
+    pub fn plan_revert(&self, selection: Selection, current: &View) -> Result<RevertPlan> {
+        self.plan_origin_revert(selection, current, DEFAULT_ORIGIN_ID)
+    }
+
+    /// Plans to undo `selection` in one origin of `current`, which is read as the archive's last view. So the
     /// plan is complete even if the archiver lags or has stopped. The changes after its last view
     /// are a gap, however recent that is: see [`Self::wait_for_view`].
-    pub fn plan_revert(&self, selection: Selection, current: &View) -> Result<RevertPlan> {
+    pub fn plan_origin_revert(
+        &self,
+        selection: Selection,
+        current: &View,
+        origin_id: OriginId,
+    ) -> Result<RevertPlan> {
+        let current_table = current.get_table().to_origin_table(origin_id);
         if let Some(id) = selection.operator_id
             && (self.cluster.iter_epochs()).all(|cluster| cluster.get_operator(id).is_none())
         {
             return Err(Error::UnknownOperator(id));
         }
         let since = selection.since;
-        let first_index = self
-            .segments
-            .iter()
-            .rposition(|segment| segment.start < since);
-        let segments = &self.segments[first_index.unwrap_or(0)..];
+        let segments = self.get_segments_since(since);
         let certificate = current.get_certificate().as_wire();
         let mut planner = Planner::new(selection, &self.cluster);
         let mut coverage = self.start_coverage(segments, Some(certificate))?;
@@ -110,7 +159,8 @@ impl Archive {
             }
             let result = segment.replay_steps(&steps, &self.cluster, |step, table| {
                 let gap = coverage.add_step(segment, step)?;
-                planner.add_view(&step.certificate.header, table, &coverage, gap)
+                let table = table.to_origin_table(origin_id);
+                planner.add_view(&step.certificate.header, &table, &coverage, gap)
             });
             // A forged view may be the reason for an error, or hide the later changes.
             coverage.collect_certificates(&mut planner.used_certificates);
@@ -124,20 +174,20 @@ impl Archive {
                 None => false,
             };
             let has_changes = (planner.previous.as_ref()).is_some_and(|(_, table, _)| {
-                !current.get_table().list_changed_prefixes(table).is_empty()
+                !current_table.list_changed_prefixes(table).is_empty()
             });
             let gap = coverage.add_view(certificate, has_changes && !is_recorded);
-            planner.add_view(&certificate.header, current.get_table(), &coverage, gap)?;
+            planner.add_view(&certificate.header, &current_table, &coverage, gap)?;
         }
         let end = coverage.end.min(selection.until.unwrap_or(coverage.end));
         if since > end {
             return Err(Error::EmptyPeriod { since, end });
         }
         let is_difference =
-            |(prefix, route): &RouteChange| get_route(current.get_table(), prefix) != *route;
-        let unclaimed_routes = planner.withdraw_unclaimed_routes(current.get_table());
+            |(prefix, route): &RouteChange| get_route(&current_table, prefix) != *route;
+        let unclaimed_routes = planner.withdraw_unclaimed_routes(&current_table);
         planner.reinstated_routes.retain(|prefix, route| {
-            let current_route = get_route(current.get_table(), prefix);
+            let current_route = get_route(&current_table, prefix);
             let is_listed = planner.routes.get(prefix).unwrap_or(&current_route) != route;
             let run = planner.runs.get(prefix).and_then(|runs| runs.last());
             let restores_undo = run.is_some_and(|run| {
@@ -152,7 +202,7 @@ impl Archive {
         (planner.imported_prefixes).retain(|prefix| planner.routes.contains_key(prefix));
         coverage.gaps.retain(|gap| gap.end >= since);
         Ok(RevertPlan {
-            uncertain_prefixes: planner.list_uncertain_prefixes(current.get_table()),
+            uncertain_prefixes: planner.list_uncertain_prefixes(&current_table),
             routes: planner.routes.into_iter().filter(is_difference).collect(),
             imported_prefixes: planner.imported_prefixes,
             unclaimed_routes,
@@ -167,9 +217,9 @@ impl Archive {
 struct Planner<'a> {
     selection: Selection,
     cluster: &'a Cluster,
-    previous: Option<(Header, Table, Time)>,
+    previous: Option<(Header, OriginTable, Time)>,
     /// The last table before the period, or the archive's first.
-    initial_table: Option<Table>,
+    initial_table: Option<OriginTable>,
     /// The route to restore, for each prefix whose newest change is selected.
     routes: BTreeMap<Prefix, Option<Route>>,
     /// Each prefix's runs, oldest first. A rollback may return to any of them.
@@ -231,7 +281,7 @@ impl<'a> Planner<'a> {
     fn add_view(
         &mut self,
         header: &Header,
-        table: &Table,
+        table: &OriginTable,
         coverage: &Coverage,
         gap: Option<Gap>,
     ) -> Result<()> {
@@ -440,7 +490,7 @@ impl<'a> Planner<'a> {
         self.runs[prefix].last()?.base.as_ref()?.route.clone()
     }
 
-    fn list_uncertain_prefixes(&self, current: &Table) -> Vec<Prefix> {
+    fn list_uncertain_prefixes(&self, current: &OriginTable) -> Vec<Prefix> {
         let is_restored = |prefix: &Prefix| {
             self.undone_prefixes.contains(prefix)
                 && get_route(current, prefix) == self.get_base_route(prefix)
@@ -453,7 +503,7 @@ impl<'a> Planner<'a> {
     }
 
     /// Plans a withdrawal for each of [`RevertPlan::unclaimed_routes`], and returns them.
-    fn withdraw_unclaimed_routes(&mut self, current: &Table) -> BTreeMap<Prefix, Route> {
+    fn withdraw_unclaimed_routes(&mut self, current: &OriginTable) -> BTreeMap<Prefix, Route> {
         let mut unclaimed_routes = BTreeMap::new();
         for (prefix, route) in &mut self.routes {
             if self.collected_prefixes.contains(prefix)
@@ -473,12 +523,12 @@ impl<'a> Planner<'a> {
 
     /// A period may begin before the first view only if that view has an entry for each earlier
     /// change, and none that can be selected.
-    fn check_first_view(&self, header: &Header, table: &Table, start: Time) -> Result<()> {
+    fn check_first_view(&self, header: &Header, table: &OriginTable, start: Time) -> Result<()> {
         let since = self.selection.since;
         if since >= start {
             return Ok(());
         }
-        let entry_count = (table.list_changed_prefixes(&Table::default()).iter())
+        let entry_count = (table.list_changed_prefixes(&OriginTable::default()).iter())
             .filter(|prefix| {
                 self.selection
                     .matches_author(table.get_entry(prefix).as_ref())
@@ -500,7 +550,7 @@ impl<'a> Planner<'a> {
     }
 }
 
-fn get_route(table: &Table, prefix: &Prefix) -> Option<Route> {
+fn get_route(table: &OriginTable, prefix: &Prefix) -> Option<Route> {
     table.get_entry(prefix)?.route
 }
 

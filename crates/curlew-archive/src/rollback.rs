@@ -2,14 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use curlew_table::{Prefix, Table};
+use curlew_table::{OriginTable, Prefix};
 use curlew_types::{Cluster, Header};
 
 /// Returns the prefixes that are at an earlier state in `table` than in `previous_table`.
 pub(crate) fn find_rollbacks(
     cluster: &Cluster,
-    (previous_header, previous_table): (&Header, &Table),
-    (header, table): (&Header, &Table),
+    (previous_header, previous_table): (&Header, &OriginTable),
+    (header, table): (&Header, &OriginTable),
 ) -> BTreeSet<Prefix> {
     let (mut prefixes, mut removed_prefixes) = (BTreeSet::new(), Vec::new());
     if header.height.epoch == previous_header.height.epoch {

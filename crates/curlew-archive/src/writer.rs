@@ -179,13 +179,14 @@ impl ArchiveWriter {
             || is_transfer
             || self.get_view().is_none_or(|newest| {
                 is_first_of_subscription
-                    && !(view.get_table().list_changed_prefixes(newest.get_table())).is_empty()
+                    && !(view.get_table().list_changed_origins(newest.get_table())).is_empty()
             });
         let timestamp = get_timestamp(&view);
         self.advance_time(timestamp, received_at);
         let is_redundant = self.get_view().is_some_and(|newest| {
             let interval = Duration::from_micros(get_timestamp(newest).0.abs_diff(timestamp.0));
-            newest.get_table() == view.get_table() && interval < IDLE_VIEW_INTERVAL
+            newest.get_table().equals_except_leases(view.get_table())
+                && interval < IDLE_VIEW_INTERVAL
         });
         if is_redundant && !follows_gap {
             return Ok(());

@@ -301,6 +301,7 @@ impl RouteCollector {
         Ok(RouteFile {
             skipped_prefixes,
             routes,
+            origins: Vec::new(),
             format,
             row_count,
             skipped_count: self.skipped_count,

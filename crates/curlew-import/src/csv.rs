@@ -1,4 +1,4 @@
-//! CSV with the columns `prefix`, `next_hop` and `metric`, and plain lists of prefixes.
+//! CSV with the columns `prefix`, `next_hop`, `metric` and `origin`, and plain lists of prefixes.
 
 use std::io::BufRead;
 
@@ -7,7 +7,9 @@ use csv_core::{ReadRecordResult, Reader, ReaderBuilder};
 use curlew_table::{Prefix, Route};
 use foldhash::HashMap;
 
-use super::export::{EXPORT_HEADER, FILTER_COLUMN_START, LAST_PREFIX_COLUMN_START, Omissions};
+use super::export::{
+    EXPORT_HEADER, FILTER_COLUMN_START, LAST_PREFIX_COLUMN_START, ORIGIN_EXPORT_HEADER, Omissions,
+};
 use super::lines::{Line, Lines, has_next_hop_value};
 use super::route_list::RouteList;
 use super::{FileFormat, MAX_QUOTED_CHARACTERS, RouteFile, parse_field, parse_metric, quote_value};
@@ -26,6 +28,7 @@ enum Column {
     Prefix,
     NextHop,
     Metric,
+    Origin,
     /// Free text, which is not imported.
     Comment,
     /// A column without a name, which must be empty.
@@ -43,6 +46,7 @@ impl Column {
             "prefix" => Some(Self::Prefix),
             "nexthop" | "nexthops" => Some(Self::NextHop),
             "metric" => Some(Self::Metric),
+            "origin" => Some(Self::Origin),
             "comment" | "comments" | "description" | "note" | "notes" | "remark" | "remarks" => {
                 Some(Self::Comment)
             }
@@ -223,10 +227,10 @@ fn parse_header(line: &str, delimiter: char) -> Result<Vec<Column>> {
     for name in line.split(delimiter).map(trim_field) {
         match Column::from_name(name) {
             None => bail!(
-                "column name is {}, expected prefix, next_hop, metric or comment (which is ignored)",
+                "column name is {}, expected prefix, next_hop, metric, origin or comment (which is ignored)",
                 quote_value(name)
             ),
-            Some(column @ (Column::Prefix | Column::NextHop | Column::Metric))
+            Some(column @ (Column::Prefix | Column::NextHop | Column::Metric | Column::Origin))
                 if columns.contains(&column) =>
             {
                 bail!("column {} occurs twice", quote_value(name))
@@ -249,7 +253,7 @@ fn extract_omissions(mut line: Line, omissions: &mut Omissions) -> Result<Line> 
         let column = Column::from_name(remove_trailing_comment(name));
         matches!(
             column,
-            Some(Column::Prefix | Column::NextHop | Column::Metric)
+            Some(Column::Prefix | Column::NextHop | Column::Metric | Column::Origin)
         )
     });
     for (index, name) in names.iter_mut().enumerate() {
@@ -289,7 +293,8 @@ pub(super) fn read_rows(input: impl BufRead, default_route: Option<&Route>) -> R
         }
         let mut fields = reader.read_fields(line, later_lines)?;
         remove_comment_fields(&mut fields, &layout.columns);
-        let Some((prefix, route)) = parse_row(&fields, &layout.columns, default_route, &mut cache)?
+        let Some((prefix, route, origin)) =
+            parse_row(&fields, &layout.columns, default_route, &mut cache)?
         else {
             return Ok(None);
         };
@@ -301,17 +306,22 @@ pub(super) fn read_rows(input: impl BufRead, default_route: Option<&Route>) -> R
             fields.len()
         );
         previous_field_count = fields.len();
-        if !line.has_line_ending && layout.header.as_deref() == Some(EXPORT_HEADER) {
+        if !line.has_line_ending
+            && matches!(
+                layout.header.as_deref(),
+                Some(EXPORT_HEADER | ORIGIN_EXPORT_HEADER)
+            )
+        {
             unterminated_prefix = Some(prefix);
         }
         route.check_next_hops()?;
-        Ok(Some((prefix, route)))
+        Ok(Some((prefix, route, origin.to_owned())))
     };
     while let Some(line) = lines.next().transpose()? {
-        if let Some((prefix, route)) =
+        if let Some((prefix, route, origin)) =
             read_row(&line, &mut lines).with_context(|| line.format_position())?
         {
-            routes.add_route(prefix, route, line.number)?;
+            routes.add_route(prefix, route, &origin, line.number)?;
         }
     }
     omissions.unterminated_prefix = unterminated_prefix;
@@ -338,19 +348,20 @@ fn remove_comment_fields(fields: &mut Vec<&str>, columns: &[Column]) {
 }
 
 /// Returns `None` for a row without values.
-fn parse_row(
-    fields: &[&str],
+fn parse_row<'a>(
+    fields: &[&'a str],
     columns: &[Column],
     default_route: Option<&Route>,
     cache: &mut RouteCache,
-) -> Result<Option<(Prefix, Route)>> {
-    let (mut prefix, mut next_hops, mut metric) = ("", "", "");
+) -> Result<Option<(Prefix, Route, &'a str)>> {
+    let (mut prefix, mut next_hops, mut metric, mut origin) = ("", "", "", "");
     for (index, field) in fields.iter().map(|field| trim_field(field)).enumerate() {
         match columns.get(index).unwrap_or(&Column::Unnamed) {
             Column::Comment => {}
             Column::Prefix => prefix = field,
             Column::NextHop => next_hops = field,
             Column::Metric => metric = field,
+            Column::Origin => origin = field,
             Column::Unnamed => ensure!(
                 field.is_empty(),
                 "field {} is {}, but that column has no name (several next hops are joined by \"|\")",
@@ -381,7 +392,11 @@ fn parse_row(
             .parse_next_hops(next_hops)?
             .with_metric(metric.unwrap_or(0))
     };
-    Ok(Some((prefix, route)))
+    ensure!(
+        !origin.is_empty() || !columns.contains(&Column::Origin),
+        "prefix {prefix} has no origin, expected a name such as default"
+    );
+    Ok(Some((prefix, route, origin)))
 }
 
 /// The routes of recent `next_hop` fields. Rows with equal fields share one list of next hops.

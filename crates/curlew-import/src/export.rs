@@ -12,6 +12,8 @@ use super::{parse_address, parse_integer, quote_value};
 
 /// The columns of a CSV export that hold values.
 pub const EXPORT_HEADER: &str = "prefix,next_hop,metric";
+/// Those in a cluster with origins.
+pub(super) const ORIGIN_EXPORT_HEADER: &str = "prefix,next_hop,metric,origin";
 /// Starts the name of the empty column that a filter adds to [`EXPORT_HEADER`].
 pub(super) const FILTER_COLUMN_START: &str = "filter:";
 /// Starts the name of the empty column that states the prefix of an export's last row.
@@ -36,8 +38,12 @@ impl ExportFilter {
         self.operator_id.is_none() && self.via.is_none()
     }
 
-    pub fn format_csv_header(&self, last_prefix: Option<Prefix>) -> String {
-        let mut header = EXPORT_HEADER.to_owned();
+    pub fn format_csv_header(&self, has_origins: bool, last_prefix: Option<Prefix>) -> String {
+        let mut header = String::from(if has_origins {
+            ORIGIN_EXPORT_HEADER
+        } else {
+            EXPORT_HEADER
+        });
         if !self.selects_all() {
             header += &format!(",{FILTER_COLUMN_START} {self}");
         }

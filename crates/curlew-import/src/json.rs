@@ -10,7 +10,7 @@ use serde::{Deserialize, Deserializer};
 use serde_json::Value;
 
 use super::route_list::RouteList;
-use super::{ExportFilter, FileFormat, Omissions, RouteFile, parse_metric};
+use super::{ExportFilter, FileFormat, Omissions, RouteFile, parse_metric, quote_value};
 
 /// The largest document: about 25 million routes.
 const MAX_DOCUMENT_BYTES: u64 = 2 << 30;
@@ -46,6 +46,8 @@ struct RowFields {
     discard: bool,
     #[serde(default, deserialize_with = "deserialize_metric")]
     metric: u32,
+    #[serde(default)]
+    origin: String,
     /// The importing operator signs with its own identifier and versions.
     #[serde(default, rename = "operator_id")]
     _operator_id: IgnoredAny,
@@ -68,7 +70,7 @@ fn deserialize_metric<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u32,
 /// Validated during deserialization, so that an error has a line number.
 #[derive(Deserialize)]
 #[serde(try_from = "RowFields")]
-struct Row(Prefix, Route);
+struct Row(Prefix, Route, String);
 
 impl TryFrom<RowFields> for Row {
     type Error = String;
@@ -80,6 +82,7 @@ impl TryFrom<RowFields> for Row {
             weights,
             discard,
             metric,
+            origin,
             ..
         }: RowFields,
     ) -> Result<Self, String> {
@@ -87,21 +90,27 @@ impl TryFrom<RowFields> for Row {
             (next_hops.or(discard.then(Vec::new))).ok_or("missing field `next_hops`")?;
         let route = Route::from_fields(&next_hops, &weights, discard, metric)
             .map_err(|error| format!("route {prefix}: {error}"))?;
-        Ok(Self(prefix, route))
+        Ok(Self(prefix, route, origin))
     }
 }
 
 /// Parses one route of a JSON export. An empty `next_hops` without `discard` is a withdrawal.
-pub fn parse_route_line(line: &[u8]) -> Result<(Prefix, Option<Route>)> {
+/// A line may name no other origin than `expected_origin`.
+pub fn parse_route_line(line: &[u8], expected_origin: &str) -> Result<(Prefix, Option<Route>)> {
     let line = line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(line);
     let fields: RowFields = serde_json::from_slice(line.trim_ascii_end())?;
+    ensure!(
+        fields.origin.is_empty() || fields.origin == expected_origin,
+        "origin is {}, expected {expected_origin:?}: a stream writes only the origin of --origin",
+        quote_value(&fields.origin)
+    );
     if fields.next_hops.as_ref().is_some_and(Vec::is_empty)
         && fields.weights.is_empty()
         && !fields.discard
     {
         return Ok((fields.prefix, None));
     }
-    let Row(prefix, route) = fields.try_into().map_err(anyhow::Error::msg)?;
+    let Row(prefix, route, _) = fields.try_into().map_err(anyhow::Error::msg)?;
     route.check_next_hops()?;
     Ok((prefix, Some(route)))
 }
@@ -127,9 +136,9 @@ pub(super) fn read_document(head: &[u8], input: impl Read) -> Result<RouteFile> 
         export => export.context("the JSON document is invalid")?,
     };
     let mut routes = RouteList::new("route");
-    for (Row(prefix, route), number) in export.routes.into_iter().zip(1..) {
+    for (Row(prefix, route, origin), number) in export.routes.into_iter().zip(1..) {
         (route.check_next_hops()).with_context(|| format!("route {number} ({prefix})"))?;
-        routes.add_route(prefix, route, number)?;
+        routes.add_route(prefix, route, &origin, number)?;
     }
     let omissions = Omissions {
         filters: Vec::from_iter(export.filter),

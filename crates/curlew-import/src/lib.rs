@@ -67,10 +67,14 @@ impl fmt::Display for FileFormat {
     }
 }
 
-#[derive(Debug)]
+pub type RouteRows = Vec<(Prefix, Option<Route>)>;
+
+#[derive(Clone, Debug)]
 pub struct RouteFile {
     /// The final state of each prefix, sorted. `None` is a withdrawal.
-    pub routes: Vec<(Prefix, Option<Route>)>,
+    pub routes: RouteRows,
+    /// If the rows name their origins, they are here instead of in `routes`.
+    pub origins: Vec<(String, RouteRows)>,
     /// The other prefixes that the file lists, without a possible next hop. Sorted.
     pub skipped_prefixes: Vec<Prefix>,
     pub format: FileFormat,
@@ -81,6 +85,43 @@ pub struct RouteFile {
     /// For each reason why announced routes are not in `routes`, a sentence with their number.
     pub warnings: Vec<String>,
     pub omissions: Omissions,
+}
+
+impl RouteFile {
+    pub fn contains_prefix(&self, prefix: &Prefix) -> bool {
+        let mut lists = (self.origins.iter().map(|(_, rows)| rows)).chain([&self.routes]);
+        lists.any(|rows| rows.binary_search_by_key(prefix, |row| row.0).is_ok())
+    }
+
+    /// Returns one file for each origin that it writes. `target` is the option `--origin`, which selects
+    /// one of the file's origins, or takes the rows of its only one. No row moves into `default`.
+    pub fn split_origins(mut self, target: Option<&str>) -> Result<Vec<(Option<String>, Self)>> {
+        let mut origins = std::mem::take(&mut self.origins);
+        if origins.is_empty() {
+            return Ok(vec![(target.map(String::from), self)]);
+        }
+        if let Some(target) = target {
+            let names = Vec::from_iter(origins.iter().map(|(name, _)| quote_value(name)));
+            match &mut origins[..] {
+                [(name, _)] if target != "default" => *name = target.into(),
+                _ => origins.retain(|(name, _)| name == target),
+            }
+            ensure!(
+                !origins.is_empty(),
+                "--origin is {target:?}, but the file has only routes of {}",
+                names.join(", ")
+            );
+        }
+        let build_file = |(name, routes): (String, RouteRows)| {
+            let file = Self {
+                row_count: routes.len() as u64,
+                routes,
+                ..self.clone()
+            };
+            (Some(name), file)
+        };
+        Ok(origins.into_iter().map(build_file).collect())
+    }
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -11,7 +11,7 @@ use crate::diff::iter_undominated;
 use crate::encoding::EncodedRecord;
 use crate::key::{
     IPV4_CANDIDATE_KIND, IPV4_KIND, IPV6_CANDIDATE_KIND, IPV6_KIND, Key, LEASE_KIND, MAX_KIND,
-    TICK_KIND,
+    TICK_KIND, is_entry_kind,
 };
 use crate::{
     DEFAULT_ORIGIN_ID, DrainTarget, Entry, Error, KeyRange, OriginId, Prefix, Proof, Record,
@@ -223,10 +223,8 @@ impl Table {
         other: &Table,
         is_included: impl Fn(OriginId) -> bool,
     ) -> Vec<Prefix> {
-        let (own_root, other_root) = (self.get_root_node(), other.get_root_node());
         let mut prefixes = Vec::from_iter(
-            iter_undominated(own_root, other_root)
-                .chain(iter_undominated(other_root, own_root))
+            (self.iter_changed_records(other))
                 .filter(|record| is_included(record.get_origin_id()))
                 .filter_map(EncodedRecord::get_prefix),
         );
@@ -234,6 +232,29 @@ impl Table {
         prefixes.sort();
         prefixes.dedup();
         prefixes
+    }
+
+    /// Returns the origins that have another entry than in `other` for some prefix.
+    pub fn list_changed_origins(&self, other: &Table) -> BTreeSet<OriginId> {
+        (self.iter_changed_records(other))
+            .filter(|record| is_entry_kind(record.get_kind()))
+            .map(EncodedRecord::get_origin_id)
+            .collect()
+    }
+
+    /// Whether only leases and ticks differ from `other`'s. They change while nobody writes a route.
+    pub fn equals_except_leases(&self, other: &Table) -> bool {
+        (self.iter_changed_records(other))
+            .all(|record| matches!(record.get_kind(), LEASE_KIND | TICK_KIND))
+    }
+
+    /// Yields the records of each table that the other does not dominate.
+    fn iter_changed_records<'a>(
+        &'a self,
+        other: &'a Table,
+    ) -> impl Iterator<Item = EncodedRecord<'a>> {
+        let (own_root, other_root) = (self.get_root_node(), other.get_root_node());
+        iter_undominated(own_root, other_root).chain(iter_undominated(other_root, own_root))
     }
 
     /// Proves all candidates of `prefixes`, and the control records that can decide among them.

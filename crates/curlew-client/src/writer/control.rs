@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use curlew_table::{DrainState, DrainTarget, Record};
-use curlew_types::{ControlUpdate, sign_control_request};
+use curlew_types::{ControlUpdate, MIN_LEASE_S, sign_control_request};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep_until};
@@ -42,11 +42,22 @@ impl Writer {
     pub async fn renew_lease(&self) -> Result<Commit> {
         let read = self.client.read_origin_states().await;
         let states = read.map_err(Error::report_lag_as_unavailable)?.value;
+        self.renew_lease_at(states.lease_clock_ms).await
+    }
+
+    /// Like [`Self::renew_lease`], for a caller that holds a view with the lease clock `clock_ms`.
+    pub async fn renew_lease_at(&self, clock_ms: u64) -> Result<Commit> {
         self.submit_control(ControlUpdate::Renewal {
             origin_id: self.origin_id,
-            clock_ms: states.lease_clock_ms,
+            clock_ms,
         })
         .await
+    }
+
+    pub fn get_renewal_interval(&self) -> Duration {
+        let origin = self.client.get_cluster().get_origin(self.origin_id);
+        let lease_s = origin.map_or(0, |origin| origin.lease_s).max(MIN_LEASE_S);
+        (Duration::from_secs(lease_s.into()) / RENEWALS_PER_LEASE).min(MAX_RENEWAL_INTERVAL)
     }
 
     /// Renews the lease every quarter of its duration, and passes each result to `handle_result`,
@@ -62,14 +73,11 @@ impl Writer {
                 Some(result) = renewals.next() => handle_result(result)?,
                 () = sleep_until(renew_at) => {
                     let origin = self.client.get_cluster().get_origin(self.origin_id);
-                    let lease_s = origin.map(|origin| origin.lease_s);
                     // The renewal of a removed origin fails, which tells the caller.
-                    if lease_s != Some(0) {
+                    if origin.is_none_or(|origin| origin.lease_s > 0) {
                         renewals.push(self.renew_lease());
                     }
-                    let lease_s = lease_s.unwrap_or(0).max(curlew_types::MIN_LEASE_S);
-                    let interval = Duration::from_secs(lease_s.into()) / RENEWALS_PER_LEASE;
-                    renew_at = Instant::now() + interval.min(MAX_RENEWAL_INTERVAL);
+                    renew_at = Instant::now() + self.get_renewal_interval();
                 }
             }
         }

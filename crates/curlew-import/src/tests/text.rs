@@ -373,8 +373,8 @@ fn read_filters_of_concatenated_and_resaved_exports() {
     let last_prefixes = ["10.0.0.0/8", "2001:db8::/32"].map(|text| text.parse().unwrap());
     let text = format!(
         "{}\n10.0.0.0/8,192.0.2.1,0\n{}\n11.0.0.0/8,192.0.2.1,0\n",
-        filters[0].format_csv_header(Some(last_prefixes[0])),
-        filters[1].format_csv_header(Some(last_prefixes[1]))
+        filters[0].format_csv_header(false, Some(last_prefixes[0])),
+        filters[1].format_csv_header(false, Some(last_prefixes[1]))
     );
     let quoted = String::from_iter(
         text.lines()

@@ -7,6 +7,7 @@ use curlew_node::NodeConfig;
 use curlew_rpc::tls::ClientAuthority;
 use curlew_storage::files;
 use curlew_types::genesis::{self, Generated};
+use curlew_types::{ClusterFile, Labels, MIN_LEASE_S, OriginInfo};
 use curlew_types::{NodeIndex, NodeKeys, OperatorId, OperatorKey};
 use serde::Serialize;
 
@@ -148,6 +149,38 @@ fn write_toml(path: &Path, value: &impl Serialize) -> Result<()> {
     Ok(files::write_atomically(path, text)?)
 }
 
+/// Every operator may write each origin. All but the restricted one may drain next hops.
+fn add_origins(file: &mut ClusterFile, spec: &TestnetSpec) {
+    let may_drain_next_hops = file.supports_origins();
+    for operator in &mut file.operators[..spec.operator_count] {
+        operator.may_drain_next_hops = may_drain_next_hops;
+    }
+    if spec.origin_count == 0 {
+        return;
+    }
+    let build_site = |id| OriginInfo {
+        id,
+        name: format!("origin-{id}"),
+        distance: 10 * u32::from(id),
+        lease_s: MIN_LEASE_S,
+        operators: file.operators.iter().map(|operator| operator.id).collect(),
+        region: None,
+        relay_selector: Labels::new(),
+    };
+    let canary = OriginInfo {
+        name: "canary".into(),
+        distance: 0,
+        lease_s: 0,
+        relay_selector: [("canary".into(), "true".into())].into(),
+        ..build_site(spec.origin_count.saturating_add(1))
+    };
+    file.max_origin_id = canary.id;
+    file.origins = (1..=spec.origin_count)
+        .map(build_site)
+        .chain([canary])
+        .collect();
+}
+
 fn generate_cluster(
     spec: &TestnetSpec,
     addresses: AddressPlan,
@@ -187,6 +220,7 @@ fn generate_cluster(
         genesis::generate_cluster(&genesis_spec, &mut rand::rng()).map_err(build_error)?;
     generated
         .edit_cluster(|file| {
+            add_origins(file, spec);
             let operator = &mut file.operators[spec.operator_count];
             operator.name = "restricted".into();
             operator.scopes = vec![

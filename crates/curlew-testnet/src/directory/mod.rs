@@ -47,6 +47,9 @@ pub struct TestnetSpec {
     /// The `format_version` of the first cluster file.
     #[serde(default = "get_first_format_version")]
     pub format_version: u32,
+    /// With any, the cluster has the origins `origin-1` to `origin-N`, and `canary`.
+    #[serde(default)]
+    pub origin_count: u16,
 }
 
 fn get_first_format_version() -> u32 {
@@ -70,6 +73,7 @@ impl TestnetSpec {
             max_entry_count: None,
             hosts: Vec::new(),
             format_version: curlew_types::DEFAULT_CLUSTER_FORMAT_VERSION,
+            origin_count: 0,
         }
     }
 }

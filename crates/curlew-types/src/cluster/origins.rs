@@ -88,6 +88,11 @@ impl Cluster {
         origin.map(|origin| origin.name.as_str())
     }
 
+    /// Returns the name, or the id of an origin that no known epoch has.
+    pub fn format_origin(&self, origin_id: OriginId) -> String {
+        (self.get_origin_name(origin_id)).map_or_else(|| format!("#{origin_id}"), String::from)
+    }
+
     pub fn find_origin_id(&self, name: &str) -> Result<OriginId> {
         if name == DEFAULT_ORIGIN_NAME {
             return Ok(DEFAULT_ORIGIN_ID);

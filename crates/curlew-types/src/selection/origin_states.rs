@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::net::IpAddr;
 
 use curlew_table::{Drain, DrainState, DrainTarget, Lease, Record};
+use serde_json::{Value, json};
 
 use crate::{Cluster, OriginInfo};
 
@@ -43,6 +44,28 @@ pub struct OriginState {
     pub drain: Option<Drain>,
 }
 
+impl OriginState {
+    /// The form in `curlew origin list` and in a node's status.
+    pub fn to_json(&self) -> Value {
+        let origin = &self.origin;
+        json!({
+            "id": origin.id,
+            "name": origin.name,
+            "distance": origin.distance,
+            "lease_s": origin.lease_s,
+            "operators": origin.operators,
+            "region": origin.region,
+            "relay_selector": origin.relay_selector,
+            "state": self.availability.get_name(),
+            "is_stale": self.availability.is_stale,
+            "is_drained": self.availability.is_drained,
+            "remaining_lease_ms": self.remaining_lease_ms,
+            "renewed_by": self.lease.map(|lease| lease.operator_id),
+            "drained_by": self.drain.map(|drain| drain.operator_id),
+        })
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct OriginStates {
     pub lease_clock_ms: u64,
@@ -53,6 +76,19 @@ pub struct OriginStates {
 }
 
 impl OriginStates {
+    /// The form in `curlew next-hop list` and in a node's status.
+    pub fn describe_next_hop_drains(&self) -> Value {
+        let describe_drain = |(next_hop, drain): (_, &Drain)| {
+            json!({
+                "next_hop": next_hop,
+                "to": drain.state.get_replacement(),
+                "operator_id": drain.operator_id,
+                "version": drain.version,
+            })
+        };
+        self.next_hop_drains.iter().map(describe_drain).collect()
+    }
+
     /// `controls` are the leases, ticks and drains of a view of the epoch `cluster`.
     pub fn new(cluster: &Cluster, controls: &[Record]) -> Self {
         let lease_clock_ms = cluster.compute_lease_clock_ms(controls);

@@ -70,13 +70,15 @@ pub fn check_address(text: &str) -> Result<String, &'static str> {
         .ok_or("expected HOST:PORT")
 }
 
-fn parse_label(text: &str) -> Result<(String, String), &'static str> {
+pub(super) fn parse_label(text: &str) -> Result<(String, String), &'static str> {
     let (key, value) =
         (text.split_once('=').filter(|(key, _)| !key.is_empty())).ok_or("expected KEY=VALUE")?;
     Ok((key.into(), value.into()))
 }
 
-fn collect_labels(pairs: Vec<(String, String)>) -> anyhow::Result<BTreeMap<String, String>> {
+pub(super) fn collect_labels(
+    pairs: Vec<(String, String)>,
+) -> anyhow::Result<BTreeMap<String, String>> {
     let mut labels = BTreeMap::new();
     for (key, value) in pairs {
         if labels.insert(key.clone(), value).is_some() {

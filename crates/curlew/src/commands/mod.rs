@@ -6,6 +6,7 @@ mod bgp;
 mod edge;
 mod manual;
 mod node;
+mod origin;
 mod relay_wait;
 mod relays;
 mod route;
@@ -26,6 +27,12 @@ pub enum Command {
     /// Change, read, import and export routes
     #[command(subcommand)]
     Route(route::RouteCommand),
+    /// Show, renew, drain and clear origins: the sites that each have their own route for a prefix
+    #[command(subcommand)]
+    Origin(origin::OriginCommand),
+    /// Take a next hop out of all routes with one write, and put it back
+    #[command(subcommand)]
+    NextHop(origin::NextHopCommand),
     /// Check a receipt, an evidence file or an archive, offline
     Verify(verify::VerifyArguments),
     /// Show the state of every node
@@ -59,6 +66,8 @@ impl Command {
     fn is_write(&self) -> bool {
         match self {
             Self::Route(command) => command.is_write(),
+            Self::Origin(command) => command.is_write(),
+            Self::NextHop(command) => !matches!(command, origin::NextHopCommand::List(_)),
             _ => false,
         }
     }
@@ -81,6 +90,8 @@ fn dispatch_command(command: Command, options: &GlobalOptions) -> anyhow::Result
         Command::Relays(arguments) => relays::run_relays(arguments, options),
         Command::Testnet(arguments) => testnet::run_testnet(arguments, options),
         Command::Route(command) => route::run_route(command, options),
+        Command::Origin(command) => origin::run_origin(command, options),
+        Command::NextHop(command) => origin::run_next_hop(command, options),
         Command::Verify(arguments) => verify::run_verify(arguments, options),
         Command::Status(arguments) => status::run_status(arguments, options),
         Command::Edge(arguments) => edge::run_edge(arguments, options),

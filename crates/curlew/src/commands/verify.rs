@@ -7,12 +7,13 @@ use std::path::{Path, PathBuf};
 use clap::Args;
 use curlew_client::ClientConfig;
 use curlew_storage::files;
-use curlew_types::{Author, Cluster, Evidence, Outcome, Receipt};
+use curlew_types::{Cluster, Evidence, Outcome, Receipt};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::json;
 
-use super::route::{describe_route, format_route};
+use super::origin::describe_control;
+use super::route::{describe_origin, describe_route, format_origin_suffix, format_route};
 use crate::exit::Failure;
 use crate::{GlobalOptions, output};
 
@@ -106,11 +107,12 @@ fn verify_receipt(text: &str, cluster: &Cluster, json: bool) -> anyhow::Result<(
     let verified = receipt.verify(cluster).map_err(build_failure)?;
     let author = receipt.request.get_author();
     let mut lines = vec![format!("valid receipt for a request of {author}")];
-    let mut updates = Vec::new();
+    let (mut updates, origin_id) = (Vec::new(), receipt.request.get_origin_id());
     for (update, outcome) in receipt.request.iter_updates().zip(&verified.outcomes) {
         lines.push(format!(
-            "{outcome}: {}",
-            format_route(update.prefix, update.route.as_ref())
+            "{outcome}: {}{}",
+            format_route(update.prefix, update.route.as_ref()),
+            format_origin_suffix(cluster, origin_id)
         ));
         let mut fields = describe_route(Some(update.prefix), update.route.as_ref());
         fields["outcome"] = json!(outcome);
@@ -123,8 +125,13 @@ fn verify_receipt(text: &str, cluster: &Cluster, json: bool) -> anyhow::Result<(
     };
     let mut fields =
         json!({ "valid": true, "kind": "receipt", "outcome": outcome, "updates": updates });
-    if let Author::Operator(operator_id) = author {
-        fields["operator_id"] = json!(operator_id);
+    fields["operator_id"] = json!(receipt.request.get_operator_id());
+    if let Some(update) = receipt.request.get_control_update() {
+        let (text, control) = describe_control(update, cluster);
+        lines.push(format!("{outcome}: {text}"));
+        fields["control"] = control;
+    } else {
+        output::merge_fields(&mut fields, describe_origin(cluster, origin_id));
     }
     Ok(output::print_certified(
         lines.join("\n"),

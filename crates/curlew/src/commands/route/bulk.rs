@@ -2,7 +2,7 @@
 
 use anyhow::Context;
 use curlew_client::{Pipeline, PlannedChange, VersionPolicy, WriteCommit, Writer};
-use curlew_table::{Prefix, Record, Table};
+use curlew_table::{OriginTable, Prefix, Record};
 use curlew_types::{Certificate, Outcome, WireRequest};
 
 use super::plan::Row;
@@ -20,11 +20,9 @@ pub struct Progress {
 
 impl Progress {
     /// Returns the sorted prefixes for which `table` has another route with an update's version.
-    pub fn find_ties(&self, table: &Table) -> Vec<Prefix> {
-        let find_tie = |record| {
-            let Record::Route(prefix, written) = record else {
-                return None;
-            };
+    pub fn find_ties(&self, table: &OriginTable) -> Vec<Prefix> {
+        let find_tie = |record: Record| {
+            let (prefix, _, written) = record.into_entry()?;
             let held = table.get_entry(&prefix)?;
             let is_tie = (held.epoch, held.version) == (written.epoch, written.version);
             (is_tie && held.route != written.route).then_some(prefix)

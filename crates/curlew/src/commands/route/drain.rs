@@ -4,10 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
 use clap::Args;
-use curlew_table::{Entry, NextHop, Route, Table, check_next_hop};
+use curlew_table::{
+    DEFAULT_ORIGIN_ID, Entry, OriginId, OriginTable, Record, Route, check_next_hop,
+};
 use serde_json::json;
 
 use super::has_next_hop;
+use super::origins::rewrite_origins;
 use super::rewrite::Rewrite;
 use crate::GlobalOptions;
 use crate::exit::Failure;
@@ -20,52 +23,86 @@ pub struct DrainArguments {
     /// Put this next hop in its position instead
     #[arg(long, value_name = "IP")]
     to: Option<IpAddr>,
+    /// Change only the routes of this origin [default: those of every origin]
+    #[arg(long, value_name = "NAME")]
+    origin: Option<String>,
     /// Run every check and print the differences, but submit nothing
     #[arg(long)]
     pub dry_run: bool,
 }
 
+/// Checks the option `--to` of a drain of `next_hop`.
+pub fn check_replacement(next_hop: IpAddr, replacement: Option<IpAddr>) -> anyhow::Result<()> {
+    let is_invalid = |address: &IpAddr| {
+        address.to_canonical() == next_hop.to_canonical() || check_next_hop(*address).is_err()
+    };
+    match replacement.filter(is_invalid) {
+        Some(replacement) => Err(Failure::InvalidInput.with_message(format!(
+            "--to is {replacement}, expected a possible next hop other than {next_hop}"
+        ))),
+        None => Ok(()),
+    }
+}
+
 impl DrainArguments {
-    fn check_replacement(&self) -> anyhow::Result<()> {
-        let Some(replacement) = self.to else {
-            return Ok(());
-        };
-        if replacement.to_canonical() == self.next_hop.to_canonical()
-            || check_next_hop(replacement).is_err()
-        {
-            return Err(Failure::InvalidInput.with_message(format!(
-                "--to is {replacement}, expected a possible next hop other than {}",
-                self.next_hop
-            )));
-        }
-        Ok(())
+    /// Returns `None` if no next hop remains.
+    fn drain_route(&self, route: &Route) -> Option<Route> {
+        route.replace_next_hops(|address| {
+            match address.to_canonical() == self.next_hop.to_canonical() {
+                true => self.to,
+                false => Some(address),
+            }
+        })
     }
 
-    /// Returns `None` if no next hop remains. A repeated next hop gets the sum of its weights.
-    fn drain_route(&self, route: &Route) -> anyhow::Result<Option<Route>> {
-        let mut shares: Vec<(IpAddr, u32)> = Vec::new();
-        for NextHop { address, weight } in route.iter_next_hops() {
-            let is_drained = address.to_canonical() == self.next_hop.to_canonical();
-            let Some(address) = (if is_drained { self.to } else { Some(address) }) else {
-                continue;
-            };
-            let weight = u32::from(weight.unwrap_or(0));
-            match (shares.iter_mut())
-                .find(|(other, _)| other.to_canonical() == address.to_canonical())
-            {
-                Some((_, sum)) => *sum += weight,
-                None => shares.push((address, weight)),
-            }
+    fn is_drained(&self, entry: &Entry) -> bool {
+        (entry.route.as_ref()).is_some_and(|route| has_next_hop(route, self.next_hop))
+    }
+
+    /// Returns the origins in which a route has the next hop, or may still get it.
+    fn list_origins(&self, rewrite: &Rewrite) -> anyhow::Result<BTreeSet<OriginId>> {
+        let cluster = rewrite.get_cluster();
+        if self.origin.is_some() || cluster.get_file().origins.is_empty() {
+            return Ok(BTreeSet::new());
         }
-        // At most two weights were added, so halving makes their sum fit.
-        let divisor = 1 + u32::from(shares.iter().any(|(_, sum)| *sum > u32::from(u8::MAX)));
-        let next_hops = Vec::from_iter(shares.into_iter().map(|(address, sum)| NextHop {
-            address,
-            weight: (sum > 0).then_some(sum.div_ceil(divisor) as u8),
-        }));
-        let drained =
-            (!next_hops.is_empty()).then(|| Route::from_next_hops(&next_hops, route.get_metric()));
-        Ok(drained.transpose()?)
+        let mut origin_ids = rewrite.list_undecided_origins(|entry| self.is_drained(entry))?;
+        let entries = rewrite
+            .get_view()
+            .get_table()
+            .iter()
+            .filter_map(Record::into_entry);
+        origin_ids.extend(
+            entries
+                .filter(|(.., entry)| self.is_drained(entry))
+                .map(|(_, id, _)| id),
+        );
+        origin_ids.retain(|id| *id == DEFAULT_ORIGIN_ID || cluster.get_origin(*id).is_some());
+        Ok(origin_ids)
+    }
+
+    async fn drain_origin(&self, mut rewrite: Rewrite) -> anyhow::Result<()> {
+        let find_routes = |table: &OriginTable| -> Vec<_> {
+            (table.iter_routes())
+                .filter(|(_, route)| has_next_hop(route, self.next_hop))
+                .collect()
+        };
+        rewrite.drained_next_hop = Some(self.next_hop);
+        let mut routes: BTreeMap<_, _> = (find_routes(&rewrite.get_table()).iter())
+            .map(|(prefix, route)| (*prefix, self.drain_route(route)))
+            .collect();
+        let is_drained = |entry: &Entry| self.is_drained(entry);
+        rewrite.plan_undecided_routes(&mut routes, is_drained, |route| self.drain_route(route));
+        let list_remaining = |table: &OriginTable| {
+            Vec::from_iter(find_routes(table).into_iter().map(|(prefix, _)| prefix))
+        };
+        (rewrite.write_routes(
+            routes,
+            &BTreeSet::new(),
+            self.dry_run,
+            json!({}),
+            list_remaining,
+        ))
+        .await
     }
 }
 
@@ -73,37 +110,10 @@ pub async fn drain_next_hop(
     arguments: DrainArguments,
     options: &GlobalOptions,
 ) -> anyhow::Result<()> {
-    arguments.check_replacement()?;
-    let find_routes = |table: &Table| -> Vec<_> {
-        (table.iter_routes())
-            .filter(|(_, route)| has_next_hop(route, arguments.next_hop))
-            .collect()
-    };
-    let mut rewrite = Rewrite::read_table(options, arguments.dry_run).await?;
-    rewrite.drained_next_hop = Some(arguments.next_hop);
-    let table = rewrite.get_view().get_table();
-    let mut routes: BTreeMap<_, _> = (find_routes(table).iter())
-        .map(|(prefix, route)| Ok((*prefix, arguments.drain_route(route)?)))
-        .collect::<anyhow::Result<_>>()?;
-    let is_drained = |entry: &Entry| {
-        (entry.route.as_ref()).is_some_and(|route| has_next_hop(route, arguments.next_hop))
-    };
-    rewrite.plan_undecided_routes(&mut routes, is_drained, |route| {
-        arguments.drain_route(route)
-    })?;
-    let list_remaining = |table: &Table| {
-        find_routes(table)
-            .into_iter()
-            .map(|(prefix, _)| prefix)
-            .collect()
-    };
-    rewrite
-        .write_routes(
-            routes,
-            &BTreeSet::new(),
-            arguments.dry_run,
-            json!({}),
-            list_remaining,
-        )
-        .await
+    check_replacement(arguments.next_hop, arguments.to)?;
+    let first =
+        Rewrite::read_table(arguments.origin.as_deref(), options, arguments.dry_run).await?;
+    let origin_ids = arguments.list_origins(&first)?;
+    let drain_origin = async |rewrite| arguments.drain_origin(rewrite).await;
+    rewrite_origins(first, origin_ids, arguments.dry_run, options, drain_origin).await
 }

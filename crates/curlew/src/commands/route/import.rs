@@ -2,17 +2,19 @@
 
 use std::collections::BTreeSet;
 
+use anyhow::Context;
 use clap::Args;
 use curlew_client::{Client, Error, VersionPolicy, ViewWatch, Writer};
 use curlew_import::{Omissions, RouteFile};
-use curlew_table::Prefix;
+use curlew_table::{OriginId, Prefix};
 use serde_json::json;
 use tokio::time::Instant;
 
 use super::bulk::submit_changes;
 use super::late_writes::{REQUEST_DRAIN_DELAY, list_late_prefixes, refresh_view_at};
+use super::origins::resolve_origin;
 use super::plan::{Difference, FileArguments, Plan};
-use super::{ReadArguments, format_prefixes, open_writer};
+use super::{ReadArguments, describe_origin, format_prefixes, open_named_writer};
 use crate::exit::Failure;
 use crate::{GlobalOptions, output};
 
@@ -51,19 +53,82 @@ pub async fn diff_routes(arguments: DiffArguments, options: &GlobalOptions) -> a
     if let Err(error) = check_last_rows(&file) {
         output::print_notice(format!("warning: {error}"));
     }
+    let mut files = Vec::new();
+    for (name, file) in split_origins(file, &arguments.source)? {
+        files.push((resolve_origin(&client, name.as_deref()).await?, file));
+    }
     let view = arguments.read.run_read(&client, client.read_view()).await?;
-    let prefixes = view.get_table().iter_routes().map(|(prefix, _)| prefix);
-    let plan = Plan::build_replacement(&view, file, prefixes, Instant::now());
-    Ok(plan.print_differences(plan.summarize_changes(), options.json)?)
+    let (cluster, has_several_origins) = (client.get_cluster(), files.len() > 1);
+    for (origin_id, file) in files {
+        if has_several_origins && !options.json {
+            output::print_line(format!("origin {}:", cluster.format_origin(origin_id)))?;
+        }
+        let table = view.get_table().to_origin_table(origin_id);
+        let prefixes = table.iter_routes().map(|(prefix, _)| prefix);
+        let plan = Plan::build_replacement(&view, origin_id, file, prefixes, Instant::now());
+        let (summary, mut fields) = plan.summarize_changes();
+        output::merge_fields(&mut fields, describe_origin(cluster, origin_id));
+        plan.print_differences((summary, fields), options.json)?;
+    }
+    Ok(())
+}
+
+fn split_origins(
+    file: RouteFile,
+    source: &FileArguments,
+) -> anyhow::Result<Vec<(Option<String>, RouteFile)>> {
+    (file.split_origins(source.origin.as_deref()))
+        .map_err(|error| Failure::InvalidInput.with_message(error))
 }
 
 pub async fn import_routes(
     arguments: ImportArguments,
     options: &GlobalOptions,
 ) -> anyhow::Result<()> {
-    let started_at = Instant::now();
-    let writer = open_writer(options)?;
+    let (started_at, target) = (Instant::now(), arguments.source.origin.as_deref());
+    let mut target_writer = Some(open_named_writer(target, options).await?);
     let file = arguments.source.read_file()?;
+    if arguments.replace {
+        check_last_rows(&file)?;
+    }
+    let mut imports = Vec::new();
+    for (name, file) in split_origins(file, &arguments.source)? {
+        let writer = match target_writer.take_if(|_| name.as_deref() == target) {
+            Some(writer) => writer,
+            None => open_named_writer(name.as_deref(), options).await?,
+        };
+        imports.push((writer, file));
+    }
+    let has_several_origins = imports.len() > 1;
+    // The first origin gets these checks with its plan.
+    for (writer, file) in &imports[1..] {
+        writer.get_client().read_certificate().await?;
+        let check_change = writer.build_policy_check()?;
+        (file.routes.iter())
+            .try_for_each(|(prefix, route)| check_change(*prefix, route.as_ref()))
+            .context("nothing was submitted")?;
+    }
+    for (writer, file) in imports {
+        let name = (writer.get_client().get_cluster()).format_origin(writer.get_origin_id());
+        if has_several_origins && !options.json {
+            output::print_line(format!("origin {name}:"))?;
+        }
+        let result = import_origin(writer, file, started_at, &arguments, options).await;
+        match has_several_origins {
+            true => result.with_context(|| format!("stopped in origin {name}"))?,
+            false => result?,
+        }
+    }
+    Ok(())
+}
+
+async fn import_origin(
+    writer: Writer,
+    file: RouteFile,
+    started_at: Instant,
+    arguments: &ImportArguments,
+    options: &GlobalOptions,
+) -> anyhow::Result<()> {
     let earlier_writes =
         (arguments.replace && !arguments.dry_run).then(|| writer.find_earlier_writes());
     let queue_lock = (!arguments.dry_run).then(|| writer.lock_queue());
@@ -76,9 +141,6 @@ pub async fn import_routes(
         .count();
     let (format, row_count, skipped_count) = (file.format, file.row_count, file.skipped_count);
     let withdrawal_count = file.routes.len() - announcement_count;
-    if arguments.replace {
-        check_last_rows(&file)?;
-    }
     if arguments.replace && announcement_count == 0 && !arguments.allow_empty {
         return Err(Failure::InvalidInput.with_message(format!(
             "{} announces no route, so --replace would withdraw every route; pass --allow-empty to do that",
@@ -122,6 +184,10 @@ pub async fn import_routes(
     };
     drop(progress_bar);
     let (summary, mut fields) = plan.summarize_changes();
+    output::merge_fields(
+        &mut fields,
+        describe_origin(client.get_cluster(), writer.get_origin_id()),
+    );
     if let Some(replacement) = &mut replacement {
         replacement.remove_unchanged_rows(&mut plan);
     }
@@ -190,6 +256,7 @@ pub async fn import_routes(
 /// The prefixes that `--replace` covers, and the view that it compares them with.
 struct Replacement {
     watch: ViewWatch,
+    origin_id: OriginId,
     issued_at: Instant,
     issued_us: u64,
     /// Sorted. These need an update even without a difference, since a recorded request could change them.
@@ -218,14 +285,22 @@ impl Replacement {
         client: &Client,
         plan: &Plan,
     ) -> anyhow::Result<Vec<Prefix>> {
-        let before = self.watch.get_view().get_table().clone();
+        let before = self
+            .watch
+            .get_view()
+            .get_table()
+            .to_origin_table(self.origin_id);
         refresh_view_at(
             client,
             &mut self.watch,
             self.issued_at + REQUEST_DRAIN_DELAY,
         )
         .await?;
-        let table = self.watch.get_view().get_table();
+        let table = &self
+            .watch
+            .get_view()
+            .get_table()
+            .to_origin_table(self.origin_id);
         let mut prefixes = BTreeSet::from_iter(list_late_prefixes(table, &before, self.issued_us));
         for change in &plan.rows {
             prefixes.remove(&change.prefix);
@@ -254,12 +329,14 @@ async fn plan_replacement(
     let mut undecided_prefixes = writer.find_undecided_prefixes(view.get_table());
     undecided_prefixes.retain(&is_in_scope);
     let mut route_count = 0;
-    let replaced_prefixes = (view.get_table().iter_routes().map(|(prefix, _)| prefix))
+    let origin_id = writer.get_origin_id();
+    let table = view.get_table().to_origin_table(origin_id);
+    let replaced_prefixes = (table.iter_routes().map(|(prefix, _)| prefix))
         .filter(&is_in_scope)
         .inspect(|_| route_count += 1)
         .chain(undecided_prefixes.iter().copied());
     let (omissions, skipped_prefixes) = (file.omissions.clone(), file.skipped_prefixes.clone());
-    let plan = Plan::build_replacement(view, file, replaced_prefixes, issued_at);
+    let plan = Plan::build_replacement(view, origin_id, file, replaced_prefixes, issued_at);
     check_completeness(&omissions, &plan)?;
 
     let withdrawn_count = (plan.rows.iter())
@@ -277,6 +354,7 @@ async fn plan_replacement(
     }
     let replacement = Replacement {
         watch,
+        origin_id,
         issued_at,
         issued_us: writer.read_time_us(issued_at).await?,
         undecided_prefixes,
@@ -291,7 +369,7 @@ async fn plan_replacement(
 /// Refuses a CSV export that was cut between two rows.
 fn check_last_rows(file: &RouteFile) -> anyhow::Result<()> {
     for prefix in &file.omissions.last_prefixes {
-        if (file.routes.binary_search_by_key(prefix, |row| row.0)).is_err() {
+        if !file.contains_prefix(prefix) {
             return Err(Failure::InvalidInput.with_message(format!(
                 "the file seems to be a truncated export, since it has no \
                  row for {prefix}; if you have deleted that row, also delete \

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Context;
 use curlew_archive::may_be_undo;
 use curlew_client::{Client, SUBMIT_TIMEOUT, VersionTag, ViewWatch};
-use curlew_table::{Prefix, Table};
+use curlew_table::{OriginTable, Prefix};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::exit::Failure;
@@ -38,7 +38,11 @@ async fn refresh_view(client: &Client, watch: &mut ViewWatch) -> anyhow::Result<
 /// Returns the sorted prefixes that have another route than in `before`, from a write that was
 /// issued before `issued_us`. The version of a gateway, `drain` or `revert` is no time, so their
 /// writes do not count.
-pub fn list_late_prefixes(table: &Table, before: &Table, issued_us: u64) -> Vec<Prefix> {
+pub fn list_late_prefixes(
+    table: &OriginTable,
+    before: &OriginTable,
+    issued_us: u64,
+) -> Vec<Prefix> {
     let mut prefixes = table.list_changed_prefixes(before);
     prefixes.retain(|prefix| {
         table.get_entry(prefix).is_some_and(|entry| {

@@ -6,6 +6,7 @@ mod export;
 mod history;
 mod import;
 mod late_writes;
+mod origins;
 mod plan;
 mod read;
 mod revert;
@@ -19,10 +20,14 @@ use std::net::IpAddr;
 use std::path::PathBuf;
 
 use clap::{Args, Subcommand};
-use curlew_client::{Client, ClientConfig, Error, Writer};
+use curlew_client::{Client, Error};
 use curlew_table::{Entry, NextHop, Prefix, Route};
+use curlew_types::{Cluster, Selected};
 use serde_json::{Value, json};
 
+pub use self::drain::check_replacement;
+pub use self::origins::{clear_origin, describe_origin, format_origin_suffix, open_named_writer};
+pub use self::write::{check_receipt_path, save_receipt};
 use super::block_on;
 use crate::GlobalOptions;
 use crate::exit::Failure;
@@ -48,6 +53,9 @@ pub enum RouteCommand {
         /// The metric of the route
         #[arg(long, default_value_t = 0, value_name = "N")]
         metric: u32,
+        /// The origin whose route to write [default: default]
+        #[arg(long, value_name = "NAME")]
+        origin: Option<String>,
         /// Save the receipt, which `curlew verify` checks offline
         #[arg(long, value_name = "FILE")]
         receipt: Option<PathBuf>,
@@ -56,6 +64,9 @@ pub enum RouteCommand {
     Withdraw {
         /// An IPv4 or IPv6 prefix, such as 203.0.113.0/24
         prefix: Prefix,
+        /// The origin whose route to write [default: default]
+        #[arg(long, value_name = "NAME")]
+        origin: Option<String>,
         /// Save the receipt, which `curlew verify` checks offline
         #[arg(long, value_name = "FILE")]
         receipt: Option<PathBuf>,
@@ -65,19 +76,23 @@ pub enum RouteCommand {
         /// An IPv4 or IPv6 prefix, such as 203.0.113.0/24
         prefix: Prefix,
         #[command(flatten)]
-        read: ReadArguments,
+        read: read::SelectArguments,
     },
     /// Read the longest match for an address, with proof
     Lookup {
         /// An IPv4 or IPv6 address
         address: IpAddr,
         #[command(flatten)]
-        read: ReadArguments,
+        read: read::SelectArguments,
     },
     /// Submit the routes of an MRT, `bgpdump -m`, CSV or JSON file
     Import(import::ImportArguments),
     /// Submit JSON Lines from standard input, and print one result line for each
-    Stream,
+    Stream {
+        /// The origin whose routes to write [default: default]
+        #[arg(long, value_name = "NAME")]
+        origin: Option<String>,
+    },
     /// Remove or replace one next hop in every route of the operator's scopes
     Drain(drain::DrainArguments),
     /// Print who changed a prefix and when, from an archive, offline
@@ -105,7 +120,7 @@ impl RouteCommand {
 }
 
 pub fn run_route(command: RouteCommand, options: &GlobalOptions) -> anyhow::Result<()> {
-    if matches!(command, RouteCommand::Stream) {
+    if matches!(command, RouteCommand::Stream { .. }) {
         stream::block_resume_signal()?;
     }
     start_storage_warnings();
@@ -116,6 +131,7 @@ pub fn run_route(command: RouteCommand, options: &GlobalOptions) -> anyhow::Resu
                 next_hops,
                 discard,
                 metric,
+                origin,
                 receipt,
             } => {
                 let route = if discard {
@@ -123,17 +139,31 @@ pub fn run_route(command: RouteCommand, options: &GlobalOptions) -> anyhow::Resu
                 } else {
                     build_route(&next_hops, metric)?
                 };
-                write::write_route(prefix, Some(route), receipt.as_deref(), options).await
+                write::write_route(
+                    prefix,
+                    Some(route),
+                    origin.as_deref(),
+                    receipt.as_deref(),
+                    options,
+                )
+                .await
             }
-            RouteCommand::Withdraw { prefix, receipt } => {
-                write::write_route(prefix, None, receipt.as_deref(), options).await
+            RouteCommand::Withdraw {
+                prefix,
+                origin,
+                receipt,
+            } => {
+                write::write_route(prefix, None, origin.as_deref(), receipt.as_deref(), options)
+                    .await
             }
             RouteCommand::Get { prefix, read } => read::get_route(prefix, read, options).await,
             RouteCommand::Lookup { address, read } => {
                 read::lookup_address(address, read, options).await
             }
             RouteCommand::Import(arguments) => import::import_routes(arguments, options).await,
-            RouteCommand::Stream => stream::stream_routes(options).await,
+            RouteCommand::Stream { origin } => {
+                stream::stream_routes(origin.as_deref(), options).await
+            }
             RouteCommand::Drain(arguments) => drain::drain_next_hop(arguments, options).await,
             RouteCommand::History(arguments) => history::print_history(arguments, options),
             RouteCommand::Revert(arguments) => revert::revert_changes(arguments, options).await,
@@ -152,7 +182,7 @@ pub struct ReadArguments {
 }
 
 impl ReadArguments {
-    async fn run_read<T>(
+    pub async fn run_read<T>(
         &self,
         client: &Client,
         read: impl Future<Output = Result<T, Error>>,
@@ -172,13 +202,6 @@ pub(super) async fn read_fresh<T>(
 ) -> Result<T, Error> {
     client.read_fresh_certificate().await?;
     read.await.map_err(Error::report_lag_as_unavailable)
-}
-
-/// Loads `--config`, and opens the writer of its operator key, which has not connected yet.
-fn open_writer(options: &GlobalOptions) -> anyhow::Result<Writer> {
-    let config = ClientConfig::load(options.get_config_path()?)?;
-    let client = Client::from_config_for_writes(&config, options.node)?;
-    Ok(Writer::open(client, config.load_operator_key()?)?)
 }
 
 /// Names the first of `prefixes`, and counts the others.
@@ -213,6 +236,19 @@ fn describe_entry(prefix: Option<Prefix>, entry: Option<&Entry>) -> Value {
     let mut fields = describe_route(prefix, entry.and_then(|entry| entry.route.as_ref()));
     fields["operator_id"] = json!(entry.map(|entry| entry.operator_id));
     fields["version"] = json!(entry.map(|entry| entry.version));
+    fields
+}
+
+/// Like [`describe_entry`], with the origin and the state of a selected route.
+fn describe_selected(
+    prefix: Option<Prefix>,
+    selected: Option<&Selected>,
+    cluster: &Cluster,
+) -> Value {
+    let mut fields = describe_entry(prefix, selected.map(|selected| &selected.entry));
+    let routed = selected.filter(|selected| selected.entry.route.is_some());
+    fields["origin"] = json!(selected.map(|selected| cluster.format_origin(selected.origin_id)));
+    fields["state"] = json!(routed.map(|selected| selected.availability.get_name()));
     fields
 }
 

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use clap::Args;
 use curlew_client::{PlannedChange, Writer};
-use curlew_table::{NextHop, Prefix, Record, Route, Table};
+use curlew_table::{NextHop, OriginId, OriginTable, Prefix, Record, Route, Table};
 use curlew_types::{Certificate, TABLE_FULL_REMEDY, View};
 use serde_json::{Value, json};
 use tokio::time::Instant;
@@ -25,6 +25,9 @@ const READ_BATCH_SIZE: usize = 1_000;
 pub struct FileArguments {
     /// Route file, plain or compressed with gzip or bzip2; - is standard input
     pub file: PathBuf,
+    /// The origin whose routes the file holds [default: each row's, or else default]
+    #[arg(long, value_name = "NAME")]
+    pub origin: Option<String>,
     /// The BGP peer whose routes to use, if the file has several
     #[arg(long, value_name = "IP")]
     peer: Option<IpAddr>,
@@ -94,7 +97,7 @@ pub struct Row {
 }
 
 impl Row {
-    fn new(prefix: Prefix, route: Option<Route>, table: &Table) -> Self {
+    fn new(prefix: Prefix, route: Option<Route>, table: &OriginTable) -> Self {
         let entry = table.get_entry(&prefix);
         let has_entry = entry.is_some();
         let difference = match (entry.and_then(|entry| entry.route), &route) {
@@ -116,7 +119,7 @@ pub struct Plan {
     /// Sorted by prefix.
     pub rows: Vec<Row>,
     /// Holds at least the entries of the prefixes of `rows`.
-    table: Table,
+    table: OriginTable,
     /// When each read ended, with the first prefix that it covers. Sorted.
     read_times: Vec<(Option<Prefix>, Instant)>,
     issued_at: Instant,
@@ -126,7 +129,7 @@ pub struct Plan {
     entry_count: Option<usize>,
 }
 
-fn build_rows(routes: Vec<(Prefix, Option<Route>)>, table: &Table) -> Vec<Row> {
+fn build_rows(routes: Vec<(Prefix, Option<Route>)>, table: &OriginTable) -> Vec<Row> {
     Vec::from_iter((routes.into_iter()).map(|(prefix, route)| Row::new(prefix, route, table)))
 }
 
@@ -145,7 +148,12 @@ impl Plan {
         if needs_entry_count || is_small_table || file.routes.len() > MAX_PROVEN_ROUTE_COUNT {
             let view = client.read_view().await?;
             writer.find_undecided_entries(view.get_table());
-            return Ok(Self::from_view(&view, file.routes, issued_at));
+            return Ok(Self::from_view(
+                &view,
+                writer.get_origin_id(),
+                file.routes,
+                issued_at,
+            ));
         }
         let prefixes: Vec<_> = file.routes.iter().map(|(prefix, _)| *prefix).collect();
         let mut batches = prefixes.chunks(READ_BATCH_SIZE);
@@ -160,9 +168,11 @@ impl Plan {
             read.certificate = next.certificate;
         }
         let entries = prefixes.into_iter().zip(read.value);
-        let table = Table::default().join_records(
-            entries.filter_map(|(prefix, entry)| Some(Record::Route(prefix, entry?))),
-        );
+        let table = Table::default()
+            .join_records(entries.filter_map(|(prefix, entry)| {
+                Some(Record::from_entry(prefix, writer.get_origin_id(), entry?))
+            }))
+            .to_origin_table(writer.get_origin_id());
         Ok(Self {
             rows: build_rows(file.routes, &table),
             table,
@@ -177,6 +187,7 @@ impl Plan {
     /// covers but does not list.
     pub fn build_replacement(
         view: &View,
+        origin_id: OriginId,
         mut file: RouteFile,
         replaced_prefixes: impl Iterator<Item = Prefix>,
         issued_at: Instant,
@@ -193,19 +204,21 @@ impl Plan {
         (file.routes).extend(unlisted.into_iter().map(|prefix| (prefix, None)));
         file.routes.sort_by_key(|(prefix, _)| *prefix);
         file.routes.dedup_by_key(|(prefix, _)| *prefix);
-        Self::from_view(view, file.routes, issued_at)
+        Self::from_view(view, origin_id, file.routes, issued_at)
     }
 
     /// Plans to write the sorted `routes`.
     pub fn from_view(
         view: &View,
+        origin_id: OriginId,
         routes: Vec<(Prefix, Option<Route>)>,
         issued_at: Instant,
     ) -> Self {
+        let table = view.get_table().to_origin_table(origin_id);
         Self {
             read_times: vec![(None, Instant::now())],
-            rows: build_rows(routes, view.get_table()),
-            table: view.get_table().clone(),
+            rows: build_rows(routes, &table),
+            table,
             issued_at,
             certificate: view.get_certificate().clone(),
             entry_count: Some(view.get_table().get_entry_count()),

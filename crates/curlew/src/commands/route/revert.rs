@@ -1,16 +1,17 @@
 //! `curlew route revert`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
 use clap::Args;
-use curlew_archive::{Archive, Time, TimeExpression};
+use curlew_archive::{Archive, Selection, Time, TimeExpression};
 use curlew_client::ClientConfig;
-use curlew_table::{Prefix, Route};
+use curlew_table::{DEFAULT_ORIGIN_ID, OriginId, OriginTable, Prefix, Route};
 use curlew_types::OperatorId;
 use serde_json::json;
 
 use super::late_writes::list_late_prefixes;
+use super::origins::rewrite_origins;
 use super::revert_period::RevertPeriod;
 use super::rewrite::Rewrite;
 use super::{describe_route, format_prefixes};
@@ -29,6 +30,9 @@ pub struct RevertArguments {
     /// Undo only this operator's changes
     #[arg(long, value_name = "ID")]
     operator: Option<OperatorId>,
+    /// Undo only the changes of this origin [default: those of every origin]
+    #[arg(long, value_name = "NAME")]
+    origin: Option<String>,
     /// The data directory of `curlew archive`, or a copy of it
     #[arg(long, value_name = "DIRECTORY")]
     archive: PathBuf,
@@ -41,16 +45,59 @@ pub async fn revert_changes(
     arguments: RevertArguments,
     options: &GlobalOptions,
 ) -> anyhow::Result<()> {
-    let mut rewrite = Rewrite::read_table(options, arguments.dry_run).await?;
-    let now = Time(rewrite.get_read_time_us());
+    let first =
+        Rewrite::read_table(arguments.origin.as_deref(), options, arguments.dry_run).await?;
+    let now = Time(first.get_read_time_us());
     let config = ClientConfig::load(options.get_config_path()?)?;
     let times = (arguments.since, arguments.until);
     let period =
         RevertPeriod::resolve_times(times, arguments.operator, now, &config.state_directory)?;
-    let selection = period.selection;
+    let origin_ids = list_origins(&arguments, period.selection, &first).await?;
+    let revert = async |rewrite| revert_origin(&arguments, &period, rewrite).await;
+    rewrite_origins(first, origin_ids, arguments.dry_run, options, revert).await
+}
+
+async fn open_archive(arguments: &RevertArguments, rewrite: &Rewrite) -> anyhow::Result<Archive> {
     let header = rewrite.get_view().get_certificate().get_header();
-    let archive = Archive::wait_for_view(&arguments.archive, rewrite.get_cluster(), header).await?;
-    let plan = archive.plan_revert(selection, rewrite.get_view())?;
+    Ok(Archive::wait_for_view(&arguments.archive, rewrite.get_cluster(), header).await?)
+}
+
+/// Returns the origins that have a selected change to undo or to report.
+async fn list_origins(
+    arguments: &RevertArguments,
+    selection: Selection,
+    rewrite: &Rewrite,
+) -> anyhow::Result<BTreeSet<OriginId>> {
+    let (cluster, view) = (rewrite.get_cluster(), rewrite.get_view());
+    if arguments.origin.is_some() || cluster.get_file().origins.is_empty() {
+        return Ok(BTreeSet::new());
+    }
+    let archive = open_archive(arguments, rewrite).await?;
+    let mut origin_ids =
+        rewrite.list_undecided_origins(|entry| selection.matches_undecided(entry))?;
+    for origin_id in archive.list_changed_origins(selection.since, view)? {
+        if (origin_id == DEFAULT_ORIGIN_ID || cluster.get_origin(origin_id).is_some())
+            && !archive
+                .plan_origin_revert(selection, view, origin_id)?
+                .is_empty()
+        {
+            origin_ids.insert(origin_id);
+        }
+    }
+    Ok(origin_ids)
+}
+
+async fn revert_origin(
+    arguments: &RevertArguments,
+    period: &RevertPeriod,
+    mut rewrite: Rewrite,
+) -> anyhow::Result<()> {
+    let (selection, now) = (period.selection, Time(rewrite.get_read_time_us()));
+    let (archive, before) = (
+        open_archive(arguments, &rewrite).await?,
+        rewrite.get_table(),
+    );
+    let plan = archive.plan_origin_revert(selection, rewrite.get_view(), before.get_origin_id())?;
     for gap in &plan.gaps {
         output::print_notice(format!(
             "warning: the archive has a {gap}: a route that was both written and replaced in it is not restored"
@@ -101,10 +148,9 @@ pub async fn revert_changes(
         "unattributed_routes": describe_routes(&plan.unattributed_routes),
         "unclaimed_routes": describe_routes(&plan.unclaimed_routes),
     });
-    let before = rewrite.get_view().get_table().clone();
     let mut routes = BTreeMap::from_iter(plan.routes);
     let is_selected = |entry: &_| selection.matches_undecided(entry);
-    rewrite.plan_undecided_routes(&mut routes, is_selected, |_| Ok(None))?;
+    rewrite.plan_undecided_routes(&mut routes, is_selected, |_| None);
     let is_in_scope = rewrite.build_scope_filter()?;
     let out_of_scope_count = routes.keys().filter(|prefix| !is_in_scope(prefix)).count();
     let unrestored_count = out_of_scope_count
@@ -127,7 +173,7 @@ pub async fn revert_changes(
     };
     // An operator whose key is still valid may write again while its changes are undone.
     let active_operator = selection.operator_id.filter(|_| selection.until.is_none());
-    let list_remaining = |table: &curlew_table::Table| {
+    let list_remaining = |table: &OriginTable| {
         if selection.operator_id.is_none() && selection.until.is_none() {
             return list_late_prefixes(table, &before, now.0);
         }

@@ -8,7 +8,7 @@ use curlew_client::{
     Client, Error, PlannedChange, QueueLock, SUBMIT_TIMEOUT, VersionPolicy, VersionTag, ViewWatch,
     Writer,
 };
-use curlew_table::{Entry, Prefix, Route, Table};
+use curlew_table::{DEFAULT_ORIGIN_ID, Entry, OriginId, OriginTable, Prefix, Route};
 use curlew_types::{Cluster, View};
 use serde_json::{Value, json};
 use tokio::time::Instant;
@@ -16,7 +16,7 @@ use tokio::time::Instant;
 use super::bulk::submit_changes;
 use super::late_writes::{REQUEST_DRAIN_DELAY, refresh_view_at};
 use super::plan::{Plan, Refusal, Row};
-use super::{format_prefixes, has_next_hop, open_writer};
+use super::{describe_origin, format_prefixes, has_next_hop, open_named_writer};
 use crate::exit::Failure;
 use crate::{GlobalOptions, output};
 
@@ -66,8 +66,12 @@ pub struct Rewrite {
 }
 
 impl Rewrite {
-    pub async fn read_table(options: &GlobalOptions, is_dry_run: bool) -> anyhow::Result<Self> {
-        let (writer, started_at) = (open_writer(options)?, Instant::now());
+    pub async fn read_table(
+        origin: Option<&str>,
+        options: &GlobalOptions,
+        is_dry_run: bool,
+    ) -> anyhow::Result<Self> {
+        let (writer, started_at) = (open_named_writer(origin, options).await?, Instant::now());
         let client = writer.get_client().clone();
         let (earlier_writes, queue_lock) = (
             writer.find_earlier_writes(),
@@ -111,9 +115,9 @@ impl Rewrite {
         &mut self,
         routes: &mut BTreeMap<Prefix, Option<Route>>,
         is_selected: impl Fn(&Entry) -> bool,
-        derive_route: impl Fn(&Route) -> anyhow::Result<Option<Route>>,
-    ) -> anyhow::Result<()> {
-        let table = self.watch.get_view().get_table();
+        derive_route: impl Fn(&Route) -> Option<Route>,
+    ) {
+        let table = self.get_table();
         for (prefix, entries) in &self.earlier_entries.undecided_entries {
             let Some(last_index) = entries.iter().rposition(&is_selected) else {
                 continue;
@@ -129,7 +133,7 @@ impl Rewrite {
                         .route
                         .as_ref()
                         .filter(|_| entries.last() == Some(entry));
-                    let derived = base.map_or(Ok(None), &derive_route)?;
+                    let derived = base.and_then(&derive_route);
                     *route = derived.or(route.take());
                 } else if VersionTag::from_entry(entry).is_none() {
                     route.clone_from(&entry.route);
@@ -137,7 +141,6 @@ impl Rewrite {
             }
             (self.earlier_entries.selected_entries).insert(*prefix, entries[last_index].clone());
         }
-        Ok(())
     }
 
     /// The time of the fresh read. During a stall, the view's own timestamp is much earlier.
@@ -147,6 +150,32 @@ impl Rewrite {
 
     pub fn get_view(&self) -> &View {
         self.watch.get_view()
+    }
+
+    /// The entries of this command's origin in [`Self::get_view`].
+    pub fn get_table(&self) -> OriginTable {
+        (self.get_view().get_table()).to_origin_table(self.writer.get_origin_id())
+    }
+
+    /// Returns the origins in which an undecided update of this `state_directory` passes `is_selected`.
+    pub fn list_undecided_origins(
+        &self,
+        is_selected: impl Fn(&Entry) -> bool,
+    ) -> anyhow::Result<BTreeSet<OriginId>> {
+        let origins = self.get_cluster().get_file().origins.iter();
+        let mut origin_ids = BTreeSet::new();
+        for origin_id in origins.map(|origin| origin.id).chain([DEFAULT_ORIGIN_ID]) {
+            let writer = Writer::open_for_origin(
+                self.client.clone(),
+                self.writer.get_key().clone(),
+                origin_id,
+            )?;
+            let entries = writer.find_undecided_entries(self.get_view().get_table());
+            if entries.iter().any(|(_, entry)| is_selected(entry)) {
+                origin_ids.insert(origin_id);
+            }
+        }
+        Ok(origin_ids)
     }
 
     pub fn build_scope_filter(&self) -> Result<impl Fn(&Prefix) -> bool + use<>, Error> {
@@ -166,10 +195,20 @@ impl Rewrite {
         restored_imports: &BTreeSet<Prefix>,
         is_dry_run: bool,
         mut fields: Value,
-        list_remaining: impl FnOnce(&Table) -> Vec<Prefix>,
+        list_remaining: impl FnOnce(&OriginTable) -> Vec<Prefix>,
     ) -> anyhow::Result<()> {
         let is_in_scope = self.writer.build_scope_filter()?;
-        let mut plan = Plan::from_view(self.get_view(), Vec::from_iter(routes), self.read_at);
+        let origin_id = self.writer.get_origin_id();
+        output::merge_fields(&mut fields, describe_origin(self.get_cluster(), origin_id));
+        // Only the gateways of the origin `default` keep a log of their routes.
+        self.drained_next_hop
+            .take_if(|_| origin_id != DEFAULT_ORIGIN_ID);
+        let mut plan = Plan::from_view(
+            self.get_view(),
+            origin_id,
+            Vec::from_iter(routes),
+            self.read_at,
+        );
         let out_of_scope_prefixes = plan.remove_changes(|change| !is_in_scope(&change.prefix));
         let out_of_scope_count = out_of_scope_prefixes.len();
         if out_of_scope_count > 0 {
@@ -179,7 +218,7 @@ impl Rewrite {
             ));
         }
         let max_rank = (self.get_cluster().get_epoch(), u64::MAX);
-        let table = self.get_view().get_table();
+        let table = self.get_table();
         let mut blocked_prefixes = plan.remove_changes(|row| {
             (table.get_entry(&row.prefix))
                 .is_some_and(|entry| (entry.epoch, entry.version) == max_rank)
@@ -207,7 +246,7 @@ impl Rewrite {
         };
         let imported_prefixes = Vec::from_iter(
             (plan.rows.iter())
-                .filter(|row| is_undone_by_gateway(&build_change(row)))
+                .filter(|row| is_undone_by_gateway(&build_change(row), origin_id))
                 .map(|row| row.prefix),
         );
         let imported_count = imported_prefixes.len();
@@ -258,7 +297,7 @@ impl Rewrite {
         }
         refresh_view_at(&self.client, &mut self.watch, check_at).await?;
         let view = self.watch.get_view();
-        let table = view.get_table();
+        let table = &view.get_table().to_origin_table(origin_id);
         let mut remaining: BTreeSet<_> = list_remaining(table)
             .into_iter()
             .filter(is_in_scope)
@@ -375,12 +414,15 @@ fn count_returning_routes(
 }
 
 /// A gateway yields to another writer's route, but not to a withdrawal or to an earlier route of its own.
-fn is_undone_by_gateway(change: &PlannedChange) -> bool {
+/// In an origin of its own, it yields to nothing.
+fn is_undone_by_gateway(change: &PlannedChange, origin_id: OriginId) -> bool {
     change
         .current
         .as_ref()
         .and_then(VersionTag::from_entry)
         .is_some()
         && change.is_difference()
-        && (change.route.is_none() || change.version_tag.is_some())
+        && (change.route.is_none()
+            || change.version_tag.is_some()
+            || origin_id != DEFAULT_ORIGIN_ID)
 }

@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use clap::Args;
 use curlew_client::{Error, get_unix_time_us};
-use curlew_table::{Prefix, Table};
-use curlew_types::{Certificate, View};
+use curlew_table::Prefix;
+use curlew_types::{Certificate, Cluster, SelectedTable, View};
 use serde_json::json;
 use tokio::time::{Instant, timeout};
 
-use super::{describe_entry, format_route};
+use super::origins::LabelArguments;
+use super::{describe_selected, format_origin_suffix, format_route};
 use crate::{GlobalOptions, output};
 
 /// A healthy cluster certifies several views a second, and replaces a proposer in less than this.
@@ -25,13 +26,16 @@ pub struct WatchArguments {
     /// Print the current routes first
     #[arg(long)]
     initial: bool,
+    #[command(flatten)]
+    labels: LabelArguments,
 }
 
 pub async fn watch_routes(
     arguments: WatchArguments,
     options: &GlobalOptions,
 ) -> anyhow::Result<()> {
-    let mut watch = options.open_client()?.0.watch_views().await?;
+    let ((client, _), labels) = (options.open_client()?, arguments.labels.to_labels()?);
+    let mut watch = client.watch_views().await?;
     let view = watch.get_view();
     output::print_notice(format!(
         "watching {} routes from {}",
@@ -39,14 +43,22 @@ pub async fn watch_routes(
         output::format_certificate(view.get_certificate())
     ));
     let mut previous = if arguments.initial {
-        Table::default()
+        SelectedTable::default()
     } else {
-        view.get_table().clone()
+        client.select_routes(view, labels.clone())
     };
     let (mut received_at, mut warned_at) = (Instant::now(), None);
     loop {
-        print_changes(watch.get_view(), &previous, arguments.scope, options.json)?;
-        previous = watch.get_view().get_table().clone();
+        let (view, cluster) = (watch.get_view(), client.get_cluster());
+        let table = client.select_routes(view, labels.clone());
+        print_changes(
+            view,
+            [&table, &previous],
+            cluster,
+            arguments.scope,
+            options.json,
+        )?;
+        previous = table;
         let certificate = watch.get_view().get_certificate().clone();
         let mut next_view = pin!(watch.wait_for_view());
         let result = loop {
@@ -83,21 +95,28 @@ fn report_age(certificate: &Certificate, received_at: Instant, warned_at: &mut O
 
 fn print_changes(
     view: &View,
-    previous: &Table,
+    [table, previous]: [&SelectedTable; 2],
+    cluster: &Cluster,
     scope: Option<Prefix>,
     json: bool,
 ) -> io::Result<()> {
     let view_fields = output::add_certificate(json!({}), view.get_certificate());
     let mut writer = io::BufWriter::new(io::stdout());
-    for prefix in view.get_table().list_changed_prefixes(previous) {
-        let [route, previous_route] =
-            [view.get_table(), previous].map(|table| table.get_entry(&prefix)?.route);
-        if route == previous_route || scope.is_some_and(|scope| !scope.contains(&prefix)) {
+    for prefix in table.list_changed_prefixes(previous) {
+        if scope.is_some_and(|scope| !scope.contains(&prefix)) {
             continue;
         }
+        let [selected, previous] = [table, previous].map(|table| table.get_selected(&prefix));
+        let [current, previous] = [&selected, &previous].map(|selected| {
+            let selected = selected.as_ref()?;
+            Some((selected.origin_id, selected.entry.route.as_ref()?))
+        });
+        if current == previous {
+            continue;
+        }
+        let (origin_id, route) = current.unzip();
         if json {
-            let mut fields =
-                describe_entry(Some(prefix), view.get_table().get_entry(&prefix).as_ref());
+            let mut fields = describe_selected(Some(prefix), selected.as_ref(), cluster);
             fields["action"] = json!(if route.is_some() {
                 "announce"
             } else {
@@ -108,9 +127,10 @@ fn print_changes(
         } else {
             writeln!(
                 writer,
-                "{} {}",
+                "{} {}{}",
                 view.get_height(),
-                format_route(prefix, route.as_ref())
+                format_route(prefix, route),
+                format_origin_suffix(cluster, origin_id.unwrap_or_default())
             )?;
         }
     }

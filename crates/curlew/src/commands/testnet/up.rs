@@ -45,9 +45,12 @@ pub(super) struct UpArguments {
     /// Table size at which new prefixes are refused
     #[arg(long, value_name = "COUNT")]
     max_entry_count: Option<u64>,
-    /// Format of the cluster file; clients and relays of 0.1.0 need 1 [default: 2]
+    /// Format of the cluster file; clients and relays of 0.1.0 need 1 [default: 2, or 3 with --origins]
     #[arg(long, value_name = "VERSION", value_parser = value_parser!(u32).range(1..=i64::from(CLUSTER_FORMAT_VERSION)))]
     format_version: Option<u32>,
+    /// Create the origins origin-1 to origin-N, with ascending distances and leases of 3 s, and canary
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=100))]
+    origins: Option<u16>,
     /// In a testnet on several machines, the index of this one
     #[arg(long, value_name = "INDEX")]
     host: Option<usize>,
@@ -77,7 +80,11 @@ impl UpArguments {
                 .unwrap_or(spec.max_updates_per_second),
             max_entry_count: self.max_entry_count.or(spec.max_entry_count),
             hosts: spec.hosts,
-            format_version: self.format_version.unwrap_or(spec.format_version),
+            format_version: (self
+                .format_version
+                .or(self.origins.map(|_| CLUSTER_FORMAT_VERSION)))
+            .unwrap_or(spec.format_version),
+            origin_count: self.origins.unwrap_or(spec.origin_count),
         })
     }
 }

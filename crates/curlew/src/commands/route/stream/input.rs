@@ -17,6 +17,7 @@ pub type Line<T> = (u64, anyhow::Result<T>);
 /// Sends each line of standard input that is not blank, until its end.
 pub fn read_lines(
     mut input: DatedInput,
+    origin: &str,
     sender: &mpsc::Sender<(Line<PlannedChange>, Arrival)>,
 ) -> io::Result<()> {
     let mut bytes = Vec::new();
@@ -35,7 +36,7 @@ pub fn read_lines(
         } else if bytes.trim_ascii().is_empty() {
             continue;
         } else {
-            curlew_import::parse_route_line(&bytes)
+            curlew_import::parse_route_line(&bytes, origin)
         };
         let arrival = (input.get_arrival().cloned()).expect("the input ends with a line ending");
         let change = match parsed {

@@ -17,7 +17,7 @@ use self::arrivals::DatedInput;
 pub use self::arrivals::block_resume_signal;
 use self::output::ResultOutput;
 use self::results::ResultQueue;
-use super::open_writer;
+use super::open_named_writer;
 use crate::GlobalOptions;
 
 /// Most parsed lines that wait for a request.
@@ -29,13 +29,17 @@ const MAX_SPLIT_BATCH_COUNT: usize = 16;
 /// Pause after a batch that was not full, so that a moderate rate does not use up the window.
 const BATCH_INTERVAL: Duration = Duration::from_millis(10);
 
-pub async fn stream_routes(options: &GlobalOptions) -> anyhow::Result<()> {
+pub async fn stream_routes(origin: Option<&str>, options: &GlobalOptions) -> anyhow::Result<()> {
     let started_at = Instant::now();
-    let mut pipeline = Pipeline::new(open_writer(options)?);
+    let mut pipeline = Pipeline::new(open_named_writer(origin, options).await?);
     let writer = Arc::clone(pipeline.get_writer());
     let (sender, mut receiver) = mpsc::channel(MAX_QUEUED_LINE_COUNT);
     let input = DatedInput::start(Arc::clone(&writer), started_at);
-    let reader = tokio::task::spawn_blocking(move || input::read_lines(input, &sender));
+    let origin = writer
+        .get_client()
+        .get_cluster()
+        .format_origin(writer.get_origin_id());
+    let reader = tokio::task::spawn_blocking(move || input::read_lines(input, &origin, &sender));
     // A controller learns of a missing quorum or an unknown key before its first line.
     let read = writer.get_client().read_fresh_certificate();
     // The first lines need their epoch in time. After a failure, the pipeline asks again.

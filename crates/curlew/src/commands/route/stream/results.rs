@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use curlew_client::{BatchResult, PlannedChange};
-use curlew_table::{Prefix, Record};
+use curlew_table::Prefix;
 use curlew_types::Outcome;
 use serde_json::json;
 
@@ -142,7 +142,7 @@ fn compute_superseding_delays(results: &[BatchResult]) -> HashMap<Prefix, Durati
             .flat_map(|proven| proven.superseding_entries)
             .collect();
         for record in receipt.request.iter_records() {
-            if let Record::Route(prefix, update) = record
+            if let Some((prefix, _, update)) = record.into_entry()
                 && let Some(entry) = entries.get(&prefix)
             {
                 let delay_us = entry.version.saturating_sub(update.version);

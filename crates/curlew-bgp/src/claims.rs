@@ -12,7 +12,7 @@ use std::time::Instant;
 
 use curlew_client::VersionTag;
 use curlew_storage::files;
-use curlew_table::{Entry, Prefix, Route};
+use curlew_table::{Entry, OriginId, Prefix, Route};
 use curlew_types::frame::{FileFormat, Framing, Tail};
 use curlew_types::{View, encode_borsh};
 
@@ -238,6 +238,8 @@ pub struct Claims {
     pub changed_prefixes: Option<BTreeSet<Prefix>>,
     /// The operator as which the gateway now signs.
     pub operator_id: u32,
+    /// The origin other than `default` into which the gateway imports. It claims all its routes.
+    pub origin_id: Option<OriginId>,
 }
 
 impl Claims {

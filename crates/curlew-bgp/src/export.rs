@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use curlew_client::follower::list_covering_prefixes;
-use curlew_table::{Prefix, Route, Table};
+use curlew_table::{DEFAULT_ORIGIN_ID, Prefix, Route};
+use curlew_types::SelectedTable;
 use netgauze_bgp_pkt::BgpMessage;
 use tokio::sync::{Notify, mpsc};
 use tokio::task::spawn_blocking;
@@ -32,7 +33,7 @@ const ROUTE_DUMP_INTERVAL_FACTOR: u32 = 10;
 pub struct Exporter {
     parameters: Parameters,
     /// The table from which `sent_paths` was computed.
-    table: Table,
+    table: SelectedTable,
     protected_addresses: ProtectedAddresses,
     exclusions: Exclusions,
     sent_paths: BTreeMap<Prefix, Path>,
@@ -48,7 +49,7 @@ impl Exporter {
     pub fn new(parameters: Parameters) -> Self {
         Self {
             parameters,
-            table: Table::default(),
+            table: SelectedTable::default(),
             protected_addresses: ProtectedAddresses::default(),
             exclusions: Exclusions::default(),
             sent_paths: BTreeMap::new(),
@@ -89,7 +90,7 @@ impl Exporter {
         nodes: &BTreeSet<IpAddr>,
         state: &SharedState,
     ) -> ProtectedAddresses {
-        let table = state.views.borrow().get_table().clone();
+        let table = state.select_routes();
         let mut known_routes = state.known_routes.lock();
         let nodes = known_routes.add_tunnel_endpoints(nodes);
         let mut addresses = ProtectedAddresses::new(&nodes, &self.parameters, |address| {
@@ -136,7 +137,7 @@ impl Exporter {
     /// With `is_refresh` they repeat the unchanged routes. Without `addresses`, the last ones apply.
     pub fn build_updates(
         &mut self,
-        table: Table,
+        table: SelectedTable,
         claims: &mut Claims,
         addresses: Option<ProtectedAddresses>,
         is_refresh: bool,
@@ -227,11 +228,14 @@ impl Exporter {
     }
 }
 
-fn find_exported_route(table: &Table, claims: &Claims, prefix: &Prefix) -> Option<Route> {
-    (table
-        .get_entry(prefix)
-        .filter(|entry| !claims.is_own_import(prefix, entry)))?
-    .route
+fn find_exported_route(table: &SelectedTable, claims: &Claims, prefix: &Prefix) -> Option<Route> {
+    let selected = table.get_selected(prefix)?;
+    // A drain may have replaced a next hop of the selected route, so the claim needs the stored one.
+    let is_own_import = match selected.origin_id {
+        DEFAULT_ORIGIN_ID => claims.is_own_import(prefix, &table.get_table().get_entry(prefix)?),
+        origin_id => claims.origin_id == Some(origin_id),
+    };
+    selected.entry.route.filter(|_| !is_own_import)
 }
 
 /// Sends the table, the End-of-RIB markers, then each change. Without `export` the table is empty.
@@ -258,7 +262,7 @@ pub async fn export_routes(
                 });
                 // A view that is older than the claims could hold a route whose claim has ended.
                 let claims = &mut *state.claims.lock();
-                let table = state.views.borrow().get_table().clone();
+                let table = state.select_routes();
                 let messages = exporter.build_updates(table, claims, addresses, is_refresh);
                 let metrics = &state.monitor.metrics;
                 metrics

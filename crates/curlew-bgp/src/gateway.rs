@@ -10,6 +10,8 @@ use curlew_client::follower::{FollowerConfig, Freshness, watch_source_addresses}
 use curlew_client::{Client, ClientConfig, Error, Writer};
 use curlew_server::serve_http;
 use curlew_storage::view_store::ViewStore;
+use curlew_table::DEFAULT_ORIGIN_ID;
+use curlew_types::OperatorKey;
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::watch;
@@ -23,6 +25,7 @@ use crate::handshake::{Connection, HANDSHAKE_TIMEOUT, Parameters, has_notificati
 use crate::import::{Importer, wait_for_fresh_view};
 use crate::known_routes::KnownRoutes;
 use crate::monitor::{Monitor, build_router};
+use crate::origin_import::OriginImporter;
 use crate::retry::RETRY_INTERVAL;
 use crate::rib::Rib;
 use crate::session::run_session;
@@ -42,7 +45,7 @@ pub async fn run_gateway(
         config.peer.ip(),
         config.listen.unwrap_or(config.peer).port(),
     ));
-    let (import, claims) = if config.import {
+    let (import, mut claims) = if config.import {
         let key = client_config.load_operator_key()?;
         let (log, mut claims) = ClaimLog::open(&directory)?;
         claims.operator_id = key.get_operator_id();
@@ -53,6 +56,11 @@ pub async fn run_gateway(
     let view_directory = directory.join(format!("view-{}", config.router_id));
     client.get_connector().complete_chain().await;
     let cluster = client.get_connector().get_chain().get_newest();
+    claims.origin_id = (config.origin.as_deref())
+        .map(|name| cluster.find_origin_id(name))
+        .transpose()
+        .map_err(|error| Error::InvalidRequest(error.to_string()))?
+        .filter(|origin_id| *origin_id != DEFAULT_ORIGIN_ID);
     let open_store = || block_in_place(|| ViewStore::open(&view_directory, &cluster));
     let store = config.export.then(open_store).transpose()?;
     let stored_time_us = store.as_ref().and_then(ViewStore::estimate_cluster_time_us);
@@ -76,29 +84,33 @@ pub async fn run_gateway(
     tracing::info!(route_count, "read the certified table");
     let (view_sender, views) = watch::channel(follower.get_view().clone());
     tasks.spawn(follower.follow_views(view_sender));
-    let rib = Rib::new(
-        claims.iter_announced_prefixes(),
-        Instant::now() + config.grace_period,
-    );
+    let grace_ends_at = Instant::now() + config.grace_period;
+    let claimed_rib = Arc::new(Rib::new(claims.iter_announced_prefixes(), grace_ends_at));
+    let rib = match claims.origin_id {
+        Some(_) => Arc::default(),
+        None => claimed_rib.clone(),
+    };
     let routes_path = directory.join(format!("routes-{}", config.router_id));
     let state = SharedState {
+        client,
         known_routes: Arc::new(Mutex::new(block_in_place(|| {
             KnownRoutes::load(routes_path)
         })?)),
-        rib: monitor.rib.get_or_init(|| Arc::new(rib)).clone(),
+        rib: monitor.rib.get_or_init(|| rib).clone(),
         claims: Arc::new(Mutex::new(claims)),
         views,
         source_addresses,
         monitor,
     };
     if let Some((key, log)) = import {
-        let (mut state, is_exporting) = (state.clone(), config.export);
+        let (state, is_exporting) = (state.clone(), config.export);
         tasks.spawn(async move {
-            wait_for_fresh_view(&client, &mut state.views).await?;
-            let writer = Writer::open(client, key)?;
-            writer.build_policy_check().map(drop)?;
             let monitor = state.monitor.clone();
-            let Err(error) = Importer::new(state, log, writer).import_routes().await;
+            let writer = open_writer(&state, key).await?;
+            let Err(error) = match writer.get_origin_id() {
+                DEFAULT_ORIGIN_ID => Importer::new(state, log, writer).import_routes().await,
+                _ => import_origin(state, log, writer, claimed_rib, grace_ends_at).await,
+            };
             // The export needs no operator key, so it outlasts a revocation.
             if !is_exporting || !matches!(error.downcast_ref(), Some(Error::Unauthorized(_))) {
                 return Err(error);
@@ -112,6 +124,42 @@ pub async fn run_gateway(
     tokio::select! {
         Some(result) = tasks.join_next() => result?,
         never = endpoint.run_sessions(&state) => Ok(never),
+    }
+}
+
+/// Returns once the views are fresh, and fails if the operator may not write the gateway's origin.
+async fn open_writer(state: &SharedState, key: OperatorKey) -> Result<Writer> {
+    wait_for_fresh_view(&state.client, &mut state.views.clone()).await?;
+    let origin_id = state.claims.lock().origin_id.unwrap_or(DEFAULT_ORIGIN_ID);
+    let writer = Writer::open_for_origin(state.client.clone(), key, origin_id)?;
+    writer.build_policy_check().map(drop)?;
+    Ok(writer)
+}
+
+/// `claimed_rib` holds what `log` claims in `default`. A second importer withdraws that when the
+/// origin's importer empties it.
+async fn import_origin(
+    state: SharedState,
+    log: ClaimLog,
+    writer: Writer,
+    claimed_rib: Arc<Rib>,
+    grace_ends_at: Instant,
+) -> Result<Infallible> {
+    if state.claims.lock().iter_prefixes().next().is_none() {
+        let importer = OriginImporter::new(state, writer, grace_ends_at, None);
+        return importer.import_routes().await;
+    }
+    let default_writer = Writer::open(state.client.clone(), writer.get_key().clone())?;
+    let default_state = SharedState {
+        rib: claimed_rib.clone(),
+        monitor: Arc::new(Monitor::new(Freshness::new(None))),
+        ..state.clone()
+    };
+    let mut tasks = JoinSet::new();
+    tasks.spawn(Importer::new(default_state, log, default_writer).import_routes());
+    tokio::select! {
+        Some(result) = tasks.join_next() => result?,
+        result = OriginImporter::new(state, writer, grace_ends_at, Some(claimed_rib)).import_routes() => result,
     }
 }
 
@@ -147,6 +195,7 @@ impl Endpoint {
             is_restart = false;
             tracing::info!(peer = %self.config.peer.ip(), families = ?parameters.families, "session established");
             let metrics = &state.monitor.metrics;
+            state.rib.start_session();
             metrics.sessions.inc();
             metrics.session_established.set(1);
             tokio::select! {

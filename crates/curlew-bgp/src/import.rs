@@ -27,7 +27,7 @@ use crate::state::SharedState;
 /// Pause after a pass that submitted a request, so that a moderate rate does not use up the window.
 const PASS_INTERVAL: Duration = Duration::from_millis(10);
 /// Interval between reports, and between attempts to submit refused changes.
-const REPORT_INTERVAL: Duration = Duration::from_secs(10);
+pub const REPORT_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Changes of one kind share a request, and a pass sends the kinds in this order.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -42,6 +42,28 @@ fn get_kind(change: &PlannedChange) -> ChangeKind {
         is_withdrawal: change.route.is_none(),
         is_new_prefix: change.current.is_none(),
     }
+}
+
+/// Sorts `changes` into requests. A full table refuses a whole request, so the new prefixes that still
+/// fit need their own.
+pub fn split_requests<'a>(
+    changes: &'a mut [PlannedChange],
+    writer: &Writer,
+    view: &View,
+) -> Vec<&'a [PlannedChange]> {
+    let max_entry_count = writer.get_client().get_cluster().get_file().max_entry_count;
+    let free_count = (max_entry_count as usize).saturating_sub(view.get_table().get_entry_count());
+    changes.sort_by_key(get_kind);
+    (changes.chunk_by(|first, second| get_kind(first) == get_kind(second)))
+        .flat_map(|batch| {
+            let (fitting, excess) = batch.split_at(match get_kind(&batch[0]).is_new_prefix {
+                true => batch.len().min(free_count),
+                false => batch.len(),
+            });
+            [fitting, excess]
+        })
+        .filter(|part| !part.is_empty())
+        .collect()
 }
 
 pub struct Importer {
@@ -197,15 +219,8 @@ impl Importer {
                 .filter_map(|prefix| self.plan_change(prefix, claims, &is_permitted))
                 .collect();
             changes = self.record_changes(changes, claims, &is_permitted);
-            changes.sort_by_key(get_kind);
-            for batch in changes.chunk_by(|first, second| get_kind(first) == get_kind(second)) {
-                let (fitting, excess) = batch.split_at(self.count_fitting_changes(batch));
-                for part in [fitting, excess]
-                    .into_iter()
-                    .filter(|part| !part.is_empty())
-                {
-                    self.push_batch(part);
-                }
+            for batch in split_requests(&mut changes, self.pipeline.get_writer(), &self.view) {
+                self.push_batch(batch);
             }
         }
         self.save_claims(claims);
@@ -256,17 +271,6 @@ impl Importer {
             }
         }
         withdrawals
-    }
-
-    /// A full table refuses a whole request, so the new prefixes that still fit need their own.
-    fn count_fitting_changes(&self, batch: &[PlannedChange]) -> usize {
-        let cluster = self.pipeline.get_writer().get_client().get_cluster();
-        let free_count = (cluster.get_file().max_entry_count as usize)
-            .saturating_sub(self.view.get_table().get_entry_count());
-        match get_kind(&batch[0]).is_new_prefix {
-            true => batch.len().min(free_count),
-            false => batch.len(),
-        }
     }
 
     fn plan_change(

@@ -12,7 +12,9 @@ mod handshake;
 mod host_route;
 mod import;
 mod known_routes;
+mod lease;
 mod monitor;
+mod origin_import;
 mod ownership;
 mod protection;
 mod retry;
@@ -46,6 +48,8 @@ pub struct GatewayConfig {
     /// The local address of outgoing connections.
     pub source_address: Option<IpAddr>,
     pub import: bool,
+    /// The origin into which the gateway imports, and whose lease it renews. `None` is `default`.
+    pub origin: Option<String>,
     /// Import a route with the community BLACKHOLE as a discard route. RFC 7999 recommends an explicit
     /// setting: enable it only if the router removes that community from untrusted routes.
     pub accept_blackhole: bool,

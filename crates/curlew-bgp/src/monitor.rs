@@ -41,6 +41,7 @@ pub struct Metrics {
     pub overridden_routes: Gauge,
     pub exported_routes: Gauge,
     pub withheld_routes: Gauge,
+    pub origin_stale: Gauge,
     pub sessions: Counter,
     pub certified_updates: Counter,
     pub failed_requests: Counter,
@@ -125,6 +126,7 @@ async fn get_metrics(monitor: State<Arc<Monitor>>) -> Response {
         ("overridden_routes", "Routes of the router that yield to another writer's", &metrics.overridden_routes),
         ("exported_routes", "Routes announced in this session", &metrics.exported_routes),
         ("withheld_routes", "Routes that are not announced because they could cut the path to the nodes", &metrics.withheld_routes),
+        ("origin_stale", "1 while the lease of the gateway's origin is not live", &metrics.origin_stale),
     ] {
         registry.register(name, help, gauge.clone());
     }

@@ -6,7 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
 use curlew_client::follower::list_covering_prefixes;
-use curlew_table::{Prefix, Route, Table};
+use curlew_table::{Prefix, Route};
+use curlew_types::SelectedTable;
 use ipnet::IpNet;
 use netlink_packet_route::route::RouteType;
 
@@ -176,7 +177,7 @@ impl ProtectedAddresses {
 
     pub fn compute_exclusions(
         &self,
-        table: &Table,
+        table: &SelectedTable,
         get_exported_route: impl Fn(&Prefix) -> Option<Route>,
     ) -> Exclusions {
         let mut exclusions = Exclusions::default();

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-use crate::attributes::get_family;
+use crate::attributes::{FAMILIES, get_family};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Announcement {
@@ -24,6 +24,9 @@ pub enum Announcement {
 struct State {
     announcements: BTreeMap<Prefix, Announcement>,
     changed_prefixes: BTreeSet<Prefix>,
+    session_count: u64,
+    /// The families whose initial routes may still arrive. `None` without a session.
+    incomplete_families: Option<Vec<AddressType>>,
 }
 
 /// The Adj-RIB-In. Sessions write it, and the importer reads it.
@@ -40,6 +43,23 @@ impl Rib {
         let announcements = prefixes.map(|prefix| (prefix, Announcement::Stale { expires_at }));
         rib.state.lock().announcements = announcements.collect();
         rib
+    }
+
+    pub fn start_session(&self) {
+        let state = &mut *self.state.lock();
+        state.session_count += 1;
+        state.incomplete_families = Some(FAMILIES.to_vec());
+    }
+
+    /// Returns the session's number if it has delivered all initial routes, and whether there is one.
+    pub fn get_complete_session(&self) -> (Option<u64>, bool) {
+        let state = self.state.lock();
+        let families = state.incomplete_families.as_ref();
+        let is_complete = families.is_some_and(Vec::is_empty);
+        (
+            is_complete.then_some(state.session_count),
+            families.is_some(),
+        )
     }
 
     pub fn apply_changes(&self, changes: Vec<RouteChange>) {
@@ -59,9 +79,11 @@ impl Rib {
         self.change_signal.notify_one();
     }
 
-    /// Announcements that are already stale keep their expiry, so a flapping session extends none.
+    /// Ends the session. Stale announcements keep their expiry, so a flapping session extends none.
     pub fn mark_stale(&self, expires_at: Instant) {
-        for announcement in self.state.lock().announcements.values_mut() {
+        let state = &mut *self.state.lock();
+        state.incomplete_families = None;
+        for announcement in state.announcements.values_mut() {
             if let Announcement::Current(_) = announcement {
                 *announcement = Announcement::Stale { expires_at };
             }
@@ -73,8 +95,12 @@ impl Rib {
         self.remove_stale_if(|_, _| true);
     }
 
+    /// Ends the session's initial routes of `family`.
     pub fn remove_stale_routes(&self, family: AddressType) {
         self.remove_stale_if(|prefix, _| get_family(prefix) == family);
+        if let Some(families) = &mut self.state.lock().incomplete_families {
+            families.retain(|other| *other != family);
+        }
     }
 
     /// Returns the next expiry.

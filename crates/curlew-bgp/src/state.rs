@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
+use curlew_client::Client;
 use curlew_client::follower::SourceAddresses;
-use curlew_types::View;
+use curlew_types::{Labels, SelectedTable, View};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -14,10 +15,17 @@ use crate::rib::Rib;
 
 #[derive(Clone)]
 pub struct SharedState {
+    pub client: Client,
     pub rib: Arc<Rib>,
     pub claims: Arc<Mutex<Claims>>,
     pub views: watch::Receiver<View>,
     pub source_addresses: watch::Receiver<SourceAddresses>,
     pub known_routes: Arc<Mutex<KnownRoutes>>,
     pub monitor: Arc<Monitor>,
+}
+
+impl SharedState {
+    pub fn select_routes(&self) -> SelectedTable {
+        (self.client).select_routes(&self.views.borrow(), Labels::new())
+    }
 }

@@ -161,7 +161,7 @@ fn export_equal_route_of_other_writer_after_failed_import() {
     ] {
         let entry = build_entry(operator_id, version, route.clone());
         let table = Table::default().join_records([Record::Route(prefix, entry)]);
-        let messages = exporter.build_updates(table, &mut claims, None, false);
+        let messages = exporter.build_updates(table.into(), &mut claims, None, false);
         assert_eq!(
             receive_changes(messages),
             [(prefix, expected.clone())],

@@ -1,5 +1,6 @@
 mod decode;
 mod export;
+mod lease;
 mod ownership;
 mod protection;
 mod session;
@@ -8,6 +9,7 @@ use std::time::Duration;
 
 use curlew_client::RouteChange;
 use curlew_table::{Entry, Prefix, Record, Route, Table};
+use curlew_types::SelectedTable;
 use tokio_util::codec::Decoder;
 
 use crate::GatewayConfig;
@@ -25,6 +27,7 @@ fn build_config(local_as: u32) -> GatewayConfig {
         listen: None,
         source_address: None,
         import: true,
+        origin: None,
         accept_blackhole: false,
         export: true,
         local_preference: 0,
@@ -81,9 +84,11 @@ fn decode_frame(frame: &[u8], parameters: &Parameters) -> anyhow::Result<Update>
     }
 }
 
-fn build_table(version: u64, changes: &[RouteChange]) -> Table {
+fn build_table(version: u64, changes: &[RouteChange]) -> SelectedTable {
     let build_record = |(prefix, route)| Record::Route(prefix, build_entry(1, version, route));
-    Table::default().join_records(changes.iter().cloned().map(build_record))
+    Table::default()
+        .join_records(changes.iter().cloned().map(build_record))
+        .into()
 }
 
 fn build_changes(routes: &[(&str, &str)]) -> Vec<RouteChange> {

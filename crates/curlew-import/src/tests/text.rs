@@ -492,3 +492,36 @@ fn ignore_no_metric_that_is_appended_to_export() {
     let text = "prefix,next_hop,last_prefix: 1.0.0.0/8,metric\n1.0.0.0/8,192.0.2.1,50\n";
     assert_error(text, &["line 2", "field 3"]);
 }
+
+#[test]
+fn split_rows_by_origin_and_move_none_into_default() {
+    let split_origins = |text: &str, target| {
+        let files = read_contents(text, None)
+            .unwrap()
+            .split_origins(target)
+            .ok()?;
+        let format_file = |(name, file): (Option<String>, RouteFile)| {
+            format!("{}: {}", name.unwrap(), format_routes(&file).join(", "))
+        };
+        Some(Vec::from_iter(files.into_iter().map(format_file)).join("; "))
+    };
+    let east = "prefix,next_hop,origin\n10.0.0.0/8,192.0.2.1,east\n";
+    let both = format!("{east}10.0.0.0/8,192.0.2.2,default\n");
+    for (text, target, expected) in [
+        (
+            &both[..],
+            None,
+            Some("east: 10.0.0.0/8 192.0.2.1 0; default: 10.0.0.0/8 192.0.2.2 0"),
+        ),
+        (
+            &both,
+            Some("default"),
+            Some("default: 10.0.0.0/8 192.0.2.2 0"),
+        ),
+        (&both, Some("west"), None),
+        (east, Some("west"), Some("west: 10.0.0.0/8 192.0.2.1 0")),
+        (east, Some("default"), None),
+    ] {
+        assert_eq!(split_origins(text, target).as_deref(), expected);
+    }
+}

@@ -7,7 +7,7 @@ use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
-use curlew_types::{Evidence, NodeIndex};
+use curlew_types::{Evidence, NodeIndex, ReaderProfile, Selected, SelectedTable};
 use serde_json::{Value, json};
 
 use super::readiness::{check_reads, check_writes};
@@ -93,13 +93,24 @@ pub(super) async fn look_up_address(
             "the node serves no view yet".to_owned(),
         )
     })?;
-    let found = view
-        .get_table()
-        .find_longest_match(address)
-        .and_then(|(prefix, entry)| Some((prefix, entry.operator_id, entry.route?)));
+    let file = shared.cluster.get_file();
+    let reader = ReaderProfile {
+        region: Some(file.regions[file.nodes[usize::from(shared.node)].region].clone()),
+        ..ReaderProfile::default()
+    };
+    let found = SelectedTable::from_view(&view, &shared.cluster, &reader)
+        .find_selected_match(address)
+        .and_then(
+            |(
+                prefix,
+                Selected {
+                    origin_id, entry, ..
+                },
+            )| { Some((prefix, origin_id, entry.operator_id, entry.route?)) },
+        );
     let (code, Json(mut fields)) = match found {
-        Some((prefix, operator_id, route)) => {
-            let fields = json!({
+        Some((prefix, origin_id, operator_id, route)) => {
+            let mut fields = json!({
                 "prefix": prefix,
                 "next_hops": route.get_next_hops(),
                 "weights": route.get_weights(),
@@ -107,6 +118,9 @@ pub(super) async fn look_up_address(
                 "metric": route.get_metric(),
                 "operator_id": operator_id,
             });
+            if !file.origins.is_empty() {
+                fields["origin"] = json!(shared.cluster.format_origin(origin_id));
+            }
             (StatusCode::OK, Json(fields))
         }
         None => build_error(

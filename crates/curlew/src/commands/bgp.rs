@@ -39,6 +39,9 @@ pub struct BgpArguments {
     /// Sign and submit the routes that the router announces
     #[arg(long, group = "direction")]
     import: bool,
+    /// Make this origin's routes equal to the router's, and renew its lease while the session is up
+    #[arg(long, value_name = "NAME", requires = "import")]
+    origin: Option<String>,
     /// Import routes with the community BLACKHOLE (65535:666) as discard routes
     #[arg(long, requires = "import")]
     accept_blackhole: bool,
@@ -101,6 +104,7 @@ pub fn run_bgp(arguments: BgpArguments, options: &GlobalOptions) -> anyhow::Resu
             .transpose()?,
         source_address: arguments.source_address,
         import: arguments.import,
+        origin: arguments.origin,
         accept_blackhole: arguments.accept_blackhole,
         export: arguments.export,
         local_preference: arguments.local_preference.unwrap_or(0),

@@ -14,6 +14,7 @@ mod monitoring;
 #[path = "../../../curlew-edge/tests/edge/namespace.rs"]
 mod namespace;
 mod operations;
+mod origins;
 mod packaging;
 mod receipts;
 mod relays;

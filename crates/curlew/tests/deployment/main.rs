@@ -12,6 +12,7 @@ mod history;
 mod load;
 mod missed_epochs;
 mod monitoring;
+mod origins;
 mod recovery;
 mod review;
 mod setup;

@@ -24,6 +24,10 @@ pub fn build_routes(rows: &[(&str, &str, u64)]) -> Routes {
 
 /// Call it only inside the test's namespace.
 pub fn start_network() -> TestCluster {
+    start_network_with("")
+}
+
+pub fn start_network_with(options: &str) -> TestCluster {
     for arguments in [
         "link set lo up",
         "link add b0 address 02:00:00:00:00:64 up type bridge",
@@ -31,7 +35,7 @@ pub fn start_network() -> TestCluster {
     ] {
         run_ip(arguments);
     }
-    TestCluster::start("--nodes 4 --operators 4")
+    TestCluster::start(&format!("--nodes 4 --operators 4 {options}"))
 }
 
 /// Returns the option that selects a client with the key of `operator_id`.

@@ -102,6 +102,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} keeps closing connections of its heaviest client to admit others."
+      - alert: CurlewOriginStale
+        expr: max by (job, origin) (curlew_origin_stale) == 1 unless max by (job, origin) (curlew_origin_drained) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Nothing renews the lease of the origin {{ $labels.origin }}, so readers prefer other origins."
+      - alert: CurlewDrainNotEnded
+        expr: max by (job) (curlew_origin_drained) == 1 or max by (job) (curlew_drained_next_hops) > 0
+        for: 1d
+        labels: {severity: warning}
+        annotations:
+          summary: "An origin or a next hop has been drained for a day."
       - alert: CurlewEdgeUnresolvedRoutes
         expr: curlew_edge_unresolved_routes > 0
         for: 1m

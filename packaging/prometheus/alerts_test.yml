@@ -349,3 +349,21 @@ tests:
         exp_alerts:
           - exp_labels: {job: curlew, instance: a, severity: warning}
             exp_annotations: {summary: "The disk of the archiver a has less than 1 GiB free, or will be full within a day."}
+  - interval: 1m
+    input_series:
+      - {series: 'curlew_origin_stale{job="curlew",instance="a",origin="east"}', values: "0x20 1x1600"}
+      - {series: 'curlew_origin_drained{job="curlew",instance="a",origin="east"}', values: "0x50 1x1570"}
+    alert_rule_test:
+      - {alertname: CurlewOriginStale, eval_time: 20m}
+      - alertname: CurlewOriginStale
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {job: curlew, origin: east, severity: critical}
+            exp_annotations: {summary: "Nothing renews the lease of the origin east, so readers prefer other origins."}
+      - {alertname: CurlewOriginStale, eval_time: 60m}
+      - {alertname: CurlewDrainNotEnded, eval_time: 24h}
+      - alertname: CurlewDrainNotEnded
+        eval_time: 26h
+        exp_alerts:
+          - exp_labels: {job: curlew, severity: warning}
+            exp_annotations: {summary: "An origin or a next hop has been drained for a day."}

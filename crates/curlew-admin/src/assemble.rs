@@ -8,8 +8,8 @@ use curlew_storage::files;
 use curlew_table::{Prefix, Table};
 use curlew_types::genesis::{DEFAULT_MAX_ENTRY_COUNT, DEFAULT_MAX_UPDATES_PER_SECOND};
 use curlew_types::{
-    CLUSTER_FORMAT_VERSION, Cluster, ClusterFile, DEFAULT_CLUSTER_FORMAT_VERSION, FileChange, Hash, NodeInfo,
-    NodePublicKeys, OperatorInfo, PrefixLengths, deal_beacon, parse_toml,
+    CLUSTER_FORMAT_VERSION, Cluster, ClusterFile, DEFAULT_CLUSTER_FORMAT_VERSION, FileChange, Hash,
+    NodeInfo, NodePublicKeys, OperatorInfo, PrefixLengths, deal_beacon, parse_toml,
 };
 use serde::Deserialize;
 use serde::de::DeserializeOwned;

@@ -81,11 +81,11 @@ impl Table {
     pub fn find_longest_match(&self, address: IpAddr) -> Option<(Prefix, Entry)> {
         let mut leaves = self.iter_covering_leaves(address.into(), Key::from_prefix);
         leaves.find_map(|(leaf, lengths)| {
+            let min_length = *lengths.start();
             let matches = leaf.iter_leaf_records().filter(|record| {
-                record.get_kind() <= IPV6_KIND
-                    && record.get_prefix().is_some_and(|prefix| {
-                        prefix.contains_address(address) && lengths.contains(&prefix.get_length())
-                    })
+                record.get_prefix().is_some_and(|prefix| {
+                    prefix.contains_address(address) && prefix.get_length() >= min_length
+                }) && record.get_kind() <= IPV6_KIND
                     && record.is_live_route()
             });
             matches.last()?.decode_entry()

@@ -1,6 +1,7 @@
 //! The unauthenticated, read-only HTTP server: status page, metrics and readiness checks.
 
 mod milestones;
+mod origins;
 mod prometheus;
 mod readiness;
 mod relays;

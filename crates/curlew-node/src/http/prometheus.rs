@@ -23,6 +23,7 @@ pub(super) async fn export_metrics(State(shared): State<Arc<Shared>>) -> impl In
     register_status_counters(&mut registry, &status);
     register_measurements(&mut registry, &shared.metrics);
     register_usage(&mut registry);
+    super::origins::register_origin_gauges(&mut registry, &shared);
     shared.publisher.get_metrics().register(&mut registry);
     curlew_server::build_metrics_response(registry)
 }

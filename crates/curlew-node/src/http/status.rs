@@ -10,6 +10,7 @@ use axum::response::IntoResponse;
 use curlew_types::{Evidence, NodeIndex, ReaderProfile, Selected, SelectedTable};
 use serde_json::{Value, json};
 
+use super::origins::add_origin_fields;
 use super::readiness::{check_reads, check_writes};
 use crate::TableUsage;
 use crate::api::build_node_status;
@@ -42,7 +43,7 @@ pub(super) async fn report_status(State(shared): State<Arc<Shared>>) -> Json<Val
         let reason = voters.get_reasons()[usize::from(index)];
         json!({ "node": index, "name": info.name, "region": info.region, "state": get_voter_state_name(reason), "non_voting_reason": get_reason_name(reason), "link": link, "round_trip_ms": round_trip_ms })
     });
-    Json(json!({
+    let fields = json!({
         "node": status.node,
         "version": status.version,
         "state": get_own_state_name(status.state()),
@@ -73,7 +74,8 @@ pub(super) async fn report_status(State(shared): State<Arc<Shared>>) -> Json<Val
         "nodes": nodes.collect::<Vec<_>>(),
         "commit_latency_ms": shared.metrics.commit_latency.list_samples_ms(),
         "view_latency_ms": shared.metrics.view_latency.list_samples_ms(),
-    }))
+    });
+    Json(add_origin_fields(&shared, fields))
 }
 
 /// Returns the longest match without a proof: the caller trusts this node.

@@ -260,12 +260,25 @@ impl SelectedTable {
                 index.insert_entry(prefix, selected.entry);
             }
         } else {
-            for prefix in self.list_changed_prefixes(previous) {
-                index.insert_entry(prefix, self.get_entry(&prefix).unwrap_or(ABSENT_ENTRY));
+            let prefixes = self.list_changed_prefixes(previous);
+            if prefixes.len() < entry_count / MAX_SCANNED_ENTRIES_PER_CHANGE {
+                for prefix in prefixes {
+                    index.insert_entry(prefix, self.get_entry(&prefix).unwrap_or(ABSENT_ENTRY));
+                }
+                return;
+            }
+            let mut routes = self.iter_selected(Prefix::MIN).peekable();
+            for prefix in prefixes {
+                while routes.next_if(|(other, _)| *other < prefix).is_some() {}
+                let found = routes.next_if(|(other, _)| *other == prefix);
+                index.insert_entry(prefix, found.map_or(ABSENT_ENTRY, |found| found.1.entry));
             }
         }
     }
 }
+
+/// A scan of this many entries takes about as long as reading one prefix by its key.
+const MAX_SCANNED_ENTRIES_PER_CHANGE: usize = 8;
 
 const ABSENT_ENTRY: Entry = Entry {
     epoch: 0,

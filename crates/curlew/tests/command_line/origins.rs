@@ -52,7 +52,10 @@ fn fail_over_when_lease_expires_and_return_when_renewed() {
     add_route(&cluster, PREFIX, "192.0.2.1", "origin-1");
     add_route(&cluster, PREFIX, "192.0.2.2", "origin-2");
     // Without a live candidate, the best stale one is used.
-    wait_for_selection(&cluster, json!(["origin-1", "stale", ["192.0.2.1"]]));
+    wait_for_selection(
+        &cluster,
+        json!(["origin-1", "stale", ["192.0.2.1", "192.0.2.2"]]),
+    );
     let renew_lease = |name| {
         let mut command = cluster.build_command(&format!("origin renew {name} --repeat"));
         ChildGuard(command.spawn().unwrap())
@@ -62,8 +65,9 @@ fn fail_over_when_lease_expires_and_return_when_renewed() {
     command.stdout(File::create(cluster.get_path("watch.jsonl")).unwrap());
     let _watch = ChildGuard(command.spawn().unwrap());
     let wait_for_origin = |index: u8| {
-        let (name, next_hop) = (format!("origin-{index}"), format!("192.0.2.{index}"));
-        wait_for_selection(&cluster, json!([name, "live", [next_hop]]));
+        let name = format!("origin-{index}");
+        let next_hops = [index, 3 - index].map(|host| format!("192.0.2.{host}"));
+        wait_for_selection(&cluster, json!([name, "live", next_hops]));
         wait_until("the watch's line", || {
             let lines = cluster.read_file("watch.jsonl");
             lines.lines().last()?.contains(&name).then_some(())
@@ -101,7 +105,7 @@ fn drain_origin_and_next_hop_with_one_write() {
     add_route(&cluster, "203.0.113.0/25", "192.0.2.1", "origin-1");
     let look_up = || read_selection(&cluster, "lookup 203.0.113.1");
     let get_route = || read_selection(&cluster, &format!("get {PREFIX}"));
-    let primary = json!(["origin-1", "live", ["192.0.2.1", "192.0.2.3"]]);
+    let primary = json!(["origin-1", "live", ["192.0.2.1", "192.0.2.3", "192.0.2.2"]]);
     assert_eq!(get_route(), primary);
 
     cluster.retry_json("origin drain origin-1 --receipt drain.json");
@@ -111,7 +115,10 @@ fn drain_origin_and_next_hop_with_one_write() {
         json!({ "action": "drain", "origin": "origin-1" })
     );
     // The longer prefix has no live candidate, so it leaves the longest match.
-    assert_eq!(look_up(), json!(["origin-2", "live", ["192.0.2.2"]]));
+    assert_eq!(
+        look_up(),
+        json!(["origin-2", "live", ["192.0.2.2", "192.0.2.1", "192.0.2.3"]])
+    );
     let route = cluster.retry_json(&format!("route get {PREFIX} --all"));
     let candidates = route["candidates"].as_array().unwrap().iter();
     let states = Value::from_iter(candidates.map(|item| json!([item["origin"], item["state"]])));
@@ -128,11 +135,19 @@ fn drain_origin_and_next_hop_with_one_write() {
         let (_, body) = fetch_http(cluster.get_http_address(0), "/v1/lookup/203.0.113.1")?;
         body.find("origin-2")
     });
+    let (_, metrics) = fetch_http(cluster.get_http_address(0), "/metrics").unwrap();
+    assert!(metrics.contains("curlew_origin_drained{origin=\"origin-1\"} 1"));
+    let (_, status) = fetch_http(cluster.get_http_address(0), "/v1/status").unwrap();
+    let status: Value = serde_json::from_str(&status).unwrap();
+    assert_eq!(status["origins"][0]["state"], "drained");
     cluster.retry_json("origin undrain origin-1");
     assert_eq!(get_route(), primary);
 
     cluster.retry_json("next-hop drain 192.0.2.1");
-    assert_eq!(look_up(), json!(["origin-1", "live", ["192.0.2.3"]]));
+    assert_eq!(
+        look_up(),
+        json!(["origin-1", "live", ["192.0.2.3", "192.0.2.2"]])
+    );
     cluster.retry_json("next-hop drain 192.0.2.3");
     assert_eq!(look_up(), json!(["origin-2", "live", ["192.0.2.2"]]));
     cluster.retry_json("next-hop drain 192.0.2.1 --to 192.0.2.9");
@@ -142,9 +157,15 @@ fn drain_origin_and_next_hop_with_one_write() {
     // A drain also holds for a later route, and through an epoch change.
     add_route(&cluster, PREFIX, "192.0.2.3,192.0.2.4", "default");
     crate::writers::change_epoch(&cluster, true);
-    assert_eq!(get_route(), json!(["default", "live", ["192.0.2.4"]]));
+    assert_eq!(
+        get_route(),
+        json!(["default", "live", ["192.0.2.4", "192.0.2.9", "192.0.2.2"]])
+    );
     cluster.retry_json("next-hop undrain 192.0.2.3");
-    assert_eq!(get_route()[2], json!(["192.0.2.3", "192.0.2.4"]));
+    assert_eq!(
+        get_route()[2],
+        json!(["192.0.2.3", "192.0.2.4", "192.0.2.9", "192.0.2.2"])
+    );
 }
 
 #[test]

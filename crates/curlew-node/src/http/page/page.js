@@ -122,6 +122,27 @@ function renderRegions(status) {
   }));
 }
 
+function formatLease({ lease_s, remaining_lease_ms, renewed_by }) {
+  if (!lease_s) return "none";
+  if (remaining_lease_ms !== null) return `${formatDuration(remaining_lease_ms)} of ${lease_s} s left`;
+  return renewed_by === null ? "never renewed" : "expired";
+}
+
+function renderOrigins({ origins, next_hop_drains }) {
+  getElement("origins-section").hidden = !origins.length && !next_hop_drains.length;
+  setChildren("origins", origins.map((origin) => {
+    const labels = Object.entries(origin.relay_selector).map(([key, value]) => `${key}=${value}`);
+    return createHtml("tr", {},
+      createHtml("td", {}, origin.name),
+      createHtml("td", { class: { live: "", drained: "warning", stale: "error" }[origin.state] }, origin.state),
+      createHtml("td", {}, origin.distance),
+      createHtml("td", {}, formatLease(origin)),
+      createHtml("td", {}, [origin.region, ...labels].filter(Boolean).join(", ")));
+  }));
+  const drains = next_hop_drains.map(({ next_hop, to }) => to ? `${next_hop} (to ${to})` : next_hop);
+  setText("next-hop-drains", drains.length ? `Drained next hops: ${drains.join(", ")}` : "");
+}
+
 function renderPlot(status) {
   const { width, height } = getElement("plot").getBoundingClientRect();
   const [left, right, top, bottom] = [52, width - 14, 8, height - 22];
@@ -174,6 +195,7 @@ async function refreshStatus() {
     renderCards(status);
     renderCatchUp(status.catch_up);
     renderRegions(status);
+    renderOrigins(status);
     renderPlot(status);
     renderEvidence(status);
     getElement("content").className = "";
@@ -235,7 +257,8 @@ async function lookUpAddress(event) {
     if (lookupIndex !== lookupCount) return;
     lookupViewTimeMs = requestTimeMs - answer.age_ms;
     setText("lookup-answer", answer.error ??
-      `${answer.prefix} ${formatNextHops(answer)}\nmetric ${answer.metric}, operator ${answer.operator_id}`, "");
+      `${answer.prefix} ${formatNextHops(answer)}\nmetric ${answer.metric}, operator ${answer.operator_id}` +
+      (answer.origin ? `, origin ${answer.origin}` : ""), "");
   } catch (error) {
     if (lookupIndex !== lookupCount) return;
     setText("lookup-answer", error.message, "error");

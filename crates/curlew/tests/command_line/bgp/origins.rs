@@ -52,12 +52,12 @@ fn fail_over_from_dead_site_and_reconcile_on_return() {
     let backup = start_router(&cluster, 2, &build_routes(&[(PREFIX, "10.0.0.52", 0)]));
     let gateway = start_gateway(&cluster, 1, "--origin origin-1");
     let backup_gateway = start_gateway(&cluster, 2, "--origin origin-2 --export");
-    wait_for_next_hops(&cluster, PREFIX, "10.0.0.51");
+    wait_for_next_hops(&cluster, PREFIX, "10.0.0.51,10.0.0.52");
     backup.wait_for_routes(&primary_routes);
     backup_gateway.wait_for_metric("certified_updates_total", 1);
 
     drop(gateway);
-    wait_for_next_hops(&cluster, PREFIX, "10.0.0.52");
+    wait_for_next_hops(&cluster, PREFIX, "10.0.0.52,10.0.0.51");
     // The gateway exports no route of its own origin. A stale route stays, as the last resort.
     backup.wait_for_routes(&build_routes(&[(withdrawn, "10.0.0.51", 0)]));
 
@@ -65,7 +65,7 @@ fn fail_over_from_dead_site_and_reconcile_on_return() {
     std::fs::remove_dir_all(cluster.get_path("net/clients/0")).ok();
     primary.announce_routes(&build_routes(&[(PREFIX, "10.0.0.53", 0)]));
     let _gateway = start_gateway(&cluster, 1, "--origin origin-1");
-    wait_for_next_hops(&cluster, PREFIX, "10.0.0.53");
+    wait_for_next_hops(&cluster, PREFIX, "10.0.0.53,10.0.0.52");
     let expected = json!([
         [PREFIX, "origin-1", "10.0.0.53"],
         [PREFIX, "origin-2", "10.0.0.52"]
@@ -81,7 +81,7 @@ fn fail_over_from_dead_site_and_reconcile_on_return() {
 
     // A gateway without its router does not renew, though the grace period keeps the routes.
     drop(primary);
-    wait_for_next_hops(&cluster, PREFIX, "10.0.0.52");
+    wait_for_next_hops(&cluster, PREFIX, "10.0.0.52,10.0.0.53");
 }
 
 #[test]

@@ -72,9 +72,12 @@ impl Writer {
             tokio::select! {
                 Some(result) = renewals.next() => handle_result(result)?,
                 () = sleep_until(renew_at) => {
-                    let origin = self.client.get_cluster().get_origin(self.origin_id);
-                    // The renewal of a removed origin fails, which tells the caller.
-                    if origin.is_none_or(|origin| origin.lease_s > 0) {
+                    let origin_id = self.origin_id;
+                    let origin = self.client.get_cluster().get_origin(origin_id);
+                    // The renewal of a removed or forbidden origin fails, which tells the caller.
+                    if origin.is_none_or(|origin| origin.lease_s > 0)
+                        || self.check_control(ControlUpdate::Renewal { origin_id, clock_ms: 0 }).is_err()
+                    {
                         renewals.push(self.renew_lease());
                     }
                     renew_at = Instant::now() + self.get_renewal_interval();

@@ -24,6 +24,8 @@ use tower::util::BoxService;
 
 use crate::chain::ClusterChain;
 use crate::client::certificates::CertificateCache;
+use crate::client::submit::SharedStreams;
+use crate::transfer_monitor::{MonitoredStream, TransferMonitor};
 use crate::{ClientConfig, Error, Result};
 
 /// Limit on the TCP and TLS handshakes together.
@@ -35,10 +37,11 @@ const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Multiplies both for followers and request streams. They leave a silent node by themselves, so a
 /// short timeout would only close working connections under overload.
 const SLOW_KEEPALIVE_FACTOR: u32 = 4;
-/// HTTP/2 receive window of one call: 186 Mbit/s at a round trip of 180 ms.
-const STREAM_WINDOW_BYTES: u32 = 4 << 20;
+/// HTTP/2 receive window of one call. h2 withholds up to a third of it, which leaves 186 Mbit/s at
+/// a round trip of 180 ms.
+const STREAM_WINDOW_BYTES: u32 = 6 << 20;
 /// HTTP/2 receive window of one connection.
-const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
+const CONNECTION_WINDOW_BYTES: u32 = 24 << 20;
 
 /// Opens authenticated channels to the nodes of one epoch.
 #[derive(Clone, Debug)]
@@ -47,6 +50,8 @@ pub struct Connector {
     chain: ClusterChain,
     /// The clients and followers of all clones verify each certificate once.
     pub(crate) certificates: Arc<CertificateCache>,
+    pub(crate) streams: SharedStreams,
+    pub(crate) monitor: TransferMonitor,
     credential: Credential,
     addresses: Arc<[SocketAddr]>,
     /// The configured replacement of each `api_address`, which this epoch may lack.
@@ -85,6 +90,8 @@ impl Connector {
             region: 0,
             chain: ClusterChain::new(Arc::clone(&cluster)),
             certificates: Arc::default(),
+            streams: SharedStreams::default(),
+            monitor: TransferMonitor::default(),
             is_low_priority: false,
             keepalive_factor: 1,
             connect_timeout: CONNECT_TIMEOUT,
@@ -116,11 +123,23 @@ impl Connector {
 
     /// Adds the cluster files that this connector fetches to `chain`.
     pub fn with_chain(self, chain: ClusterChain) -> Self {
-        Self { chain, ..self }
+        Self {
+            chain,
+            ..self.with_own_streams()
+        }
     }
 
     pub fn with_region(self, region: RegionIndex) -> Self {
-        Self { region, ..self }
+        Self {
+            region,
+            ..self.with_own_streams()
+        }
+    }
+
+    /// The clients of the result do not share request streams with those of `self`.
+    pub fn with_own_streams(self) -> Self {
+        let streams = SharedStreams::default();
+        Self { streams, ..self }
     }
 
     /// Asks servers to run this connector's handshakes after those of writers.
@@ -129,6 +148,11 @@ impl Connector {
             is_low_priority: true,
             ..self.with_slow_keepalive()
         }
+    }
+
+    pub(crate) fn with_own_monitor(self) -> Self {
+        let monitor = TransferMonitor::default();
+        Self { monitor, ..self }
     }
 
     pub(crate) fn with_slow_keepalive(self) -> Self {
@@ -156,7 +180,7 @@ impl Connector {
         Ok(Self {
             nodes: NodeSet::from_node(node),
             region: self.cluster.get_region(node),
-            ..self
+            ..self.with_own_streams()
         })
     }
 
@@ -209,6 +233,15 @@ impl Connector {
             cluster,
             ..self.clone()
         }
+    }
+
+    /// Returns the index of `node` of the `earlier` epoch, if it has kept its key and its address.
+    pub(crate) fn find_same_node(&self, earlier: &Self, node: NodeIndex) -> Option<NodeIndex> {
+        let address = earlier.addresses[usize::from(node)];
+        (self
+            .cluster
+            .find_node(&earlier.cluster.get_node(node).identity_key))
+        .filter(|&node| self.nodes.contains(node) && self.addresses[usize::from(node)] == address)
     }
 
     fn resolve_address(&self, api_address: SocketAddr) -> SocketAddr {
@@ -339,18 +372,25 @@ impl Connector {
                 .push(tls::LOW_PRIORITY_PROTOCOL.to_vec());
         }
         let (config, timeout) = (Arc::new(config), self.connect_timeout);
+        let monitor = self.monitor.clone();
         Ok(BoxService::new(tower::service_fn(move |_: Uri| {
-            open_stream(address.clone(), Arc::clone(&config), timeout)
+            open_stream(
+                address.clone(),
+                Arc::clone(&config),
+                monitor.clone(),
+                timeout,
+            )
         })))
     }
 }
 
-type Stream = TokioIo<TlsStream<TcpStream>>;
+type Stream = TokioIo<TlsStream<MonitoredStream>>;
 type Dialer = BoxService<Uri, Stream, io::Error>;
 
 async fn open_stream(
     address: String,
     config: Arc<rustls::ClientConfig>,
+    monitor: TransferMonitor,
     timeout: Duration,
 ) -> io::Result<Stream> {
     let handshakes = async {
@@ -358,7 +398,7 @@ async fn open_stream(
         stream.set_nodelay(true)?;
         let server_name = ServerName::try_from(tls::SERVER_NAME).map_err(io::Error::other)?;
         TlsConnector::from(config)
-            .connect(server_name, stream)
+            .connect(server_name, monitor.watch_stream(stream)?)
             .await
             .map(TokioIo::new)
     };

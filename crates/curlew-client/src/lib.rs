@@ -9,6 +9,7 @@ mod error;
 pub mod fleet;
 pub mod follower;
 mod storage_warning;
+mod transfer_monitor;
 mod version_tag;
 mod writer;
 
@@ -17,6 +18,7 @@ pub mod dispatch {
     pub use crate::client::failure::{FailureKind, NodeFailure};
     pub use crate::client::submit::Tag;
     pub use crate::client::submit::dispatcher::{Command, Dispatcher};
+    pub use crate::client::submit::stream_set::StreamIndex;
 }
 
 pub use client::failure::sanitize_message;

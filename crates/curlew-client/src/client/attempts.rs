@@ -55,8 +55,4 @@ impl<T: Send + 'static> Attempts<T> {
         self.running_nodes.remove(completion.0);
         Some(completion)
     }
-
-    pub fn is_expired(&self) -> bool {
-        Instant::now() >= self.deadline
-    }
 }

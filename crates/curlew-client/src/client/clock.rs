@@ -6,7 +6,6 @@
 
 use std::time::Duration;
 
-use curlew_rpc::proto::GetCertificateRequest;
 use curlew_types::{Height, NodeIndex};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -14,7 +13,8 @@ use tokio::time::{Instant, sleep};
 
 use super::failure::NodeFailure;
 use super::pool::ConnectionPool;
-use super::read::{READ_TIMEOUT, build_views_client};
+use super::read::request_certificate;
+use super::search::READ_TIMEOUT;
 use super::{Client, Read, get_unix_time_us};
 use crate::{Error, Result};
 
@@ -121,7 +121,7 @@ impl Client {
         has_stepped: bool,
     ) -> Result<Clock> {
         let sample = repeat_if_delayed(|| async {
-            let read = self.search_nodes(self.0.floor.get_height()?, Self::fetch_certificate);
+            let read = self.search_nodes(self.0.floor.get_height()?, 0, Self::fetch_certificate);
             Ok(read.await?.value)
         })
         .await?;
@@ -209,13 +209,10 @@ impl Client {
         node: NodeIndex,
         minimum_height: Option<Height>,
     ) -> Result<(ClockSample, bytes::Bytes), NodeFailure> {
-        let request = GetCertificateRequest {
-            minimum_height: minimum_height.map(Into::into),
-        };
         let mut sent_at = Instant::now();
         let call = |channel| {
             sent_at = Instant::now();
-            async move { build_views_client(channel).get_certificate(request).await }
+            request_certificate(channel, minimum_height)
         };
         let response = pool.call_node(node, call).await?;
         let clock = (response.unix_time_us > 0).then(|| Clock {

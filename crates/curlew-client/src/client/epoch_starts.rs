@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::Client;
-use super::read::READ_TIMEOUT;
+use super::search::READ_TIMEOUT;
 use crate::{Error, Result};
 
 /// Limit on asking about an epoch whose nodes also accept requests of the one before.

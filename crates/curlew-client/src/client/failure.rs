@@ -44,6 +44,11 @@ impl NodeFailure {
         }
     }
 
+    /// Whether it claims that no node will ever accept the request.
+    pub fn is_denial(&self) -> bool {
+        matches!(self.kind, FailureKind::Unauthorized | FailureKind::Refused)
+    }
+
     pub fn from_invalid_response(error: impl Display) -> Self {
         Self::new(FailureKind::InvalidResponse, error)
     }
@@ -87,6 +92,10 @@ impl FailureTally {
 
     pub fn add_failure(&mut self, node: NodeIndex, failure: NodeFailure) {
         self.failures.insert(node, failure);
+    }
+
+    pub fn contains(&self, node: NodeIndex) -> bool {
+        self.failures.contains_key(&node)
     }
 
     pub fn count_failures(&self, kind: FailureKind) -> usize {

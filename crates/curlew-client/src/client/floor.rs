@@ -3,6 +3,7 @@
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use curlew_storage::height_file::HeightRecord;
 use curlew_types::{Hash, Height};
@@ -13,6 +14,7 @@ use super::height_file::HeightFile;
 use crate::storage_warning::StorageWarning;
 
 const CONSEQUENCE: &str = "until it can be written, a read without --fresh may lack this write";
+const MAX_RECENT_AGE: Duration = Duration::from_secs(1);
 
 /// The height file, and the heights that it could not store.
 #[derive(Default)]
@@ -21,6 +23,8 @@ pub struct HeightFloor {
     /// Whether an error of the file is an error of the call. Otherwise it is a warning.
     is_file_required: bool,
     unstored_height: Mutex<Height>,
+    /// The last result of [`Self::get_recent_height`], and when the file was read for it.
+    recent_height: Mutex<(Height, Option<Instant>)>,
     warning: StorageWarning,
 }
 
@@ -43,6 +47,17 @@ impl HeightFloor {
 
     pub fn get_height(&self) -> io::Result<Height> {
         Ok(self.get_record()?.height)
+    }
+
+    /// Like [`Self::get_height`], but may lack what other processes have stored within
+    /// `MAX_RECENT_AGE`, which spares most calls their system calls. It ignores errors.
+    pub fn get_recent_height(&self) -> Height {
+        let (height, read_at) = &mut *self.recent_height.lock();
+        if read_at.is_none_or(|time| time.elapsed() >= MAX_RECENT_AGE) {
+            *height = self.get_height().unwrap_or_default().max(*height);
+            *read_at = Some(Instant::now());
+        }
+        *height
     }
 
     pub fn get_record(&self) -> io::Result<HeightRecord> {
@@ -78,6 +93,10 @@ impl HeightFloor {
         height: Height,
         write_file: impl FnOnce(&'a Arc<HeightFile>) -> F,
     ) -> io::Result<()> {
+        {
+            let (recent_height, _) = &mut *self.recent_height.lock();
+            *recent_height = height.max(*recent_height);
+        }
         if let Some(file) = &self.file {
             match write_file(file).await {
                 Ok(()) => return Ok(()),

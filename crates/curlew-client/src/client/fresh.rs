@@ -9,14 +9,13 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_rpc::proto::GetCertificateRequest;
 use curlew_types::{Height, NodeIndex, WireCertificate};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep};
 
 use super::failure::{FailureKind, FailureTally, NodeFailure};
-use super::read::build_views_client;
+use super::read::request_certificate;
 use super::{Client, Read};
 use crate::{Connector, Error, Result};
 
@@ -152,11 +151,7 @@ impl Client {
         node: NodeIndex,
         minimum_height: Option<Height>,
     ) -> Result<HeightReport, NodeFailure> {
-        let request = GetCertificateRequest {
-            minimum_height: minimum_height.map(Into::into),
-        };
-        let call =
-            |channel| async move { build_views_client(channel).get_certificate(request).await };
+        let call = |channel| request_certificate(channel, minimum_height);
         let response = match self.0.quorum_pool.call_node(node, call).await {
             Ok(response) => response,
             Err(failure) => {

@@ -10,9 +10,10 @@ mod floor;
 mod fresh;
 mod height_file;
 mod pending_heights;
+mod placement;
 mod pool;
 mod read;
-mod selector;
+mod search;
 pub(crate) mod submit;
 pub(crate) mod versions;
 mod watch;
@@ -35,12 +36,10 @@ use failure::{FailureKind, NodeFailure};
 use floor::HeightFloor;
 use parking_lot::Mutex;
 use pool::ConnectionPool;
-use read::ReadState;
 pub use read::{ProvenCandidates, Read};
-use selector::NodeSelector;
+use search::ReadState;
 use submit::SubmitState;
 pub use submit::{Commit, MAX_SUBMISSION_COUNT, SUBMIT_TIMEOUT, SubmitCounts};
-use tokio::time::Instant;
 use versions::VersionTracker;
 pub use watch::ViewWatch;
 
@@ -54,7 +53,8 @@ const MAX_INLINE_PROOF_BYTES: usize = 16 << 10;
 /// An update without its version. `None` withdraws the prefix.
 pub type RouteChange = (Prefix, Option<Route>);
 
-/// Clones share connections and state. One client can submit for many operator keys at once.
+/// Clones share connections and state, and the clients of one [`Connector`] share request streams.
+/// One client can submit for many operator keys at once.
 #[derive(Clone)]
 pub struct Client(Arc<SharedState>);
 
@@ -66,8 +66,8 @@ struct SharedState {
     state_directory: Arc<Path>,
     floor: Arc<HeightFloor>,
     versions: Mutex<VersionTracker>,
-    submits: SubmitState,
-    reads: ReadState,
+    submits: Arc<SubmitState>,
+    reads: Mutex<ReadState>,
     epochs: EpochState,
 }
 
@@ -89,11 +89,8 @@ impl Client {
         state_directory: Arc<Path>,
         floor: Arc<HeightFloor>,
     ) -> Self {
-        let cluster = connector.get_cluster();
-        let region_nodes = cluster.get_region_nodes(connector.get_region());
-        let selector = NodeSelector::new(connector.get_nodes(), region_nodes, Instant::now());
         Self(Arc::new(SharedState {
-            pool: ConnectionPool::new(connector.clone()),
+            pool: ConnectionPool::new(connector.clone().with_own_monitor()),
             quorum_pool: ConnectionPool::new(
                 connector
                     .clone()
@@ -102,8 +99,8 @@ impl Client {
             state_directory,
             floor,
             versions: Mutex::default(),
-            submits: SubmitState::default(),
-            reads: ReadState::new(selector),
+            submits: connector.streams.get_state(),
+            reads: ReadState::new(&connector),
             epochs: EpochState::default(),
             connector,
         }))

@@ -15,11 +15,12 @@ use tonic::{Response, Status};
 
 use super::failure::{FailureKind, NodeFailure};
 use crate::Connector;
+use crate::transfer_monitor::TransferMonitor;
 
 /// The handshakes take two round trips, so this allows six more.
 const HANDSHAKE_DURATIONS_PER_TIMEOUT: u32 = 4;
 
-type SharedChannel = Shared<BoxFuture<'static, Result<Channel, NodeFailure>>>;
+pub type SharedChannel = Shared<BoxFuture<'static, Result<Channel, NodeFailure>>>;
 
 pub struct Connection {
     connector: Connector,
@@ -116,7 +117,9 @@ impl ConnectionPool {
     where
         F: Future<Output = Result<Response<T>, Status>>,
     {
-        self.get_connection(node).run_call(call).await
+        let result = self.get_connection(node).run_call(call).await;
+        self.get_monitor().record_message();
+        result
     }
 
     /// Waits until an operation that needs a quorum has timed out: after `timeout`, or later if it has
@@ -140,7 +143,20 @@ impl ConnectionPool {
         })
     }
 
-    fn get_connection(&self, node: NodeIndex) -> Arc<Connection> {
+    pub fn get_monitor(&self) -> &TransferMonitor {
+        &self.connector.monitor
+    }
+
+    /// The connection closes once its calls have ended.
+    pub fn close_connection(&self, node: NodeIndex) {
+        *self.connections[usize::from(node)].lock() = None;
+    }
+
+    pub fn get_connector(&self) -> &Connector {
+        &self.connector
+    }
+
+    pub fn get_connection(&self, node: NodeIndex) -> Arc<Connection> {
         let mut slot = self.connections[usize::from(node)].lock();
         slot.take_if(|connection| {
             connection.is_broken.load(Ordering::Relaxed)

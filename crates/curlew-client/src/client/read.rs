@@ -2,7 +2,6 @@
 
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use curlew_rpc::proto::views_client::ViewsClient;
 use curlew_rpc::proto::{self, MAX_RESPONSE_BYTES};
@@ -12,34 +11,19 @@ use curlew_table::{
     VerifiedProof,
 };
 use curlew_types::{
-    Certificate, Cluster, Height, Labels, NodeIndex, NodeSet, OriginStates, ReaderProfile,
-    Selector, WireCertificate,
+    Certificate, Cluster, Height, Labels, NodeIndex, OriginStates, ReaderProfile, Selector,
+    WireCertificate,
 };
-use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
 use tonic::{Response, Status};
 
-use super::attempts::Attempts;
-use super::failure::{FailureTally, NodeFailure};
+use super::Client;
+use super::failure::NodeFailure;
 use super::floor::Durability;
-use super::selector::{NodeSelector, Selection};
-use super::{Client, get_unix_time_us};
 use crate::{Error, Result};
 
-/// Limit on one read.
-pub(super) const READ_TIMEOUT: Duration = Duration::from_millis(2500);
-/// Time without a usable answer before more nodes are asked.
-const FAILOVER_DELAY: Duration = Duration::from_millis(200);
-/// Nodes in the first failover. Each later one asks twice as many.
-const FAILOVER_NODE_COUNT: usize = 5;
-/// A healthy cluster certifies a view every 250 ms, so an older one starts a search for a newer one.
-const STALE_AGE: Duration = Duration::from_millis(1500);
-/// Limit on that search: a new connection and one call, at a round trip of 180 ms.
-const SEARCH_TIMEOUT: Duration = Duration::from_millis(600);
-/// After a search that found only stale views, such views are accepted at once for this long.
-const SEARCH_INTERVAL: Duration = Duration::from_secs(2);
-/// Pause before asking a node again that was below the minimum height.
-const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// Limit on a response without a proof. Those are asked of all nodes at once, and tonic reserves
+/// memory as soon as a node declares a length.
+const MAX_CERTIFICATE_RESPONSE_BYTES: usize = 4 << 10;
 
 /// A value proven against a certified view.
 #[derive(Clone, Debug)]
@@ -80,29 +64,6 @@ impl ProvenCandidates {
     pub fn find_longest_match(self) -> Option<(Prefix, Entry)> {
         let (prefix, selected) = self.selector.find_longest_match(self.candidates)?;
         Some((prefix, selected.entry))
-    }
-}
-
-/// What all reads of one client share.
-pub struct ReadState {
-    selector: Mutex<NodeSelector>,
-    /// The best height and the end of the last search that found only stale views.
-    last_search: Mutex<Option<(Height, Instant)>>,
-}
-
-impl ReadState {
-    pub fn new(selector: NodeSelector) -> Self {
-        Self {
-            selector: Mutex::new(selector),
-            last_search: Mutex::default(),
-        }
-    }
-
-    fn is_fresh_enough(&self, certificate: &Certificate) -> bool {
-        certificate.get_age(get_unix_time_us()) <= STALE_AGE
-            || self.last_search.lock().is_some_and(|(height, ended_at)| {
-                certificate.get_height() >= height && ended_at.elapsed() < SEARCH_INTERVAL
-            })
     }
 }
 
@@ -163,7 +124,7 @@ impl Client {
             views.lookup_address(request).await
         };
         let read_inputs = move |proof: VerifiedProof| proof.read_lookup(address);
-        Ok(self.build_selector(self.read_with_proof(call, read_inputs).await?, labels))
+        Ok(self.build_selector(self.read_with_proof(1, call, read_inputs).await?, labels))
     }
 
     /// Reads the unselected entries that one origin has for `prefixes`, in their order.
@@ -250,6 +211,7 @@ impl Client {
         request: proto::GetEntriesRequest,
         extract_value: impl FnOnce(VerifiedProof) -> curlew_table::Result<T> + Clone + Send + 'static,
     ) -> Result<Read<T>> {
+        let prefix_count = request.prefixes.len();
         let call = move |mut views: ViewsClient<Channel>, minimum_height| async move {
             let request = proto::GetEntriesRequest {
                 minimum_height,
@@ -257,13 +219,15 @@ impl Client {
             };
             views.get_entries(request).await
         };
-        self.read_with_proof(call, extract_value).await
+        self.read_with_proof(prefix_count, call, extract_value)
+            .await
     }
 
     /// `call` asks one node for a certificate and a proof. Once both are verified,
     /// `extract_value` takes the answer from the proof.
     async fn read_with_proof<T, F>(
         &self,
+        prefix_count: usize,
         call: impl FnOnce(ViewsClient<Channel>, Option<proto::ViewHeight>) -> F + Clone + Send + 'static,
         extract_value: impl FnOnce(VerifiedProof) -> curlew_table::Result<T> + Clone + Send + 'static,
     ) -> Result<Read<T>>
@@ -271,10 +235,12 @@ impl Client {
         T: Send + 'static,
         F: Future<Output = Result<Response<proto::ProofResponse>, Status>> + Send,
     {
-        self.run_read(move |client, node, minimum_height| {
+        self.run_read(prefix_count, move |client, node, minimum_height| {
             let (call, extract_value) = (call.clone(), extract_value.clone());
-            let call =
-                move |channel| call(build_views_client(channel), Some(minimum_height.into()));
+            let call = move |channel| {
+                let views = ViewsClient::new(channel).max_decoding_message_size(MAX_RESPONSE_BYTES);
+                call(views, Some(minimum_height.into()))
+            };
             let verify_proof = move |wire: WireCertificate, proof: Proof| {
                 Ok(extract_value(proof.verify(&wire.header.root)?)?)
             };
@@ -295,7 +261,7 @@ impl Client {
 
     /// Reads the certificate of a recent view.
     pub async fn read_certificate(&self) -> Result<Read<()>> {
-        let read = self.run_read(Self::fetch_certificate).await?;
+        let read = self.run_read(0, Self::fetch_certificate).await?;
         Ok(Read {
             value: (),
             certificate: read.certificate,
@@ -306,6 +272,7 @@ impl Client {
     /// Runs [`Self::search_nodes`] at or above the height floor, and raises the floor to its result.
     async fn run_read<T, F>(
         &self,
+        prefix_count: usize,
         fetch: impl Fn(Client, NodeIndex, Height) -> F,
     ) -> Result<Read<T>>
     where
@@ -326,45 +293,14 @@ impl Client {
             })?;
             read.certificate.get_height()
         };
-        let read = self.search_nodes(minimum_height, fetch).await?;
+        let read = self
+            .search_nodes(minimum_height, prefix_count, fetch)
+            .await?;
         self.0
             .floor
             .raise_height(read.certificate.get_height(), Durability::Synced)
             .await?;
         Ok(read)
-    }
-
-    /// Calls `fetch` with a client, a node and `minimum_height`, until an answer is acceptable.
-    pub(super) async fn search_nodes<T, F>(
-        &self,
-        minimum_height: Height,
-        fetch: impl Fn(Client, NodeIndex, Height) -> F,
-    ) -> Result<Read<T>>
-    where
-        T: Send + 'static,
-        F: Future<Output = Result<Read<T>, NodeFailure>> + Send + 'static,
-    {
-        loop {
-            let client = self.get_newest();
-            let search = Search {
-                client,
-                fetch: |node| fetch(client.clone(), node, minimum_height),
-                minimum_height,
-                attempts: Attempts::new(Instant::now() + READ_TIMEOUT),
-                failures: FailureTally::new(&client.0.connector),
-                lagging_nodes: NodeSet::default(),
-                newest: None,
-            };
-            let result = search.find_answer().await;
-            // Removed nodes serve no views, but they hold the next cluster file.
-            if result.is_ok()
-                || !client
-                    .poll_epochs(Instant::now() + FAILOVER_DELAY * 2)
-                    .await
-            {
-                return result;
-            }
-        }
     }
 }
 
@@ -375,134 +311,12 @@ fn build_entries_request(prefixes: &[Prefix]) -> proto::GetEntriesRequest {
     }
 }
 
-pub(super) fn build_views_client(channel: Channel) -> ViewsClient<Channel> {
-    ViewsClient::new(channel).max_decoding_message_size(MAX_RESPONSE_BYTES)
-}
-
-/// One read's search for a node with a recent view.
-struct Search<'a, T, Fetch> {
-    client: &'a Client,
-    fetch: Fetch,
-    minimum_height: Height,
-    attempts: Attempts<Read<T>>,
-    failures: FailureTally,
-    /// The nodes whose answer was stale or below `minimum_height`, and the newest such answer.
-    lagging_nodes: NodeSet,
-    newest: Option<Read<T>>,
-}
-
-impl<T, F, Fetch> Search<'_, T, Fetch>
-where
-    T: Send + 'static,
-    F: Future<Output = Result<Read<T>, NodeFailure>> + Send + 'static,
-    Fetch: Fn(NodeIndex) -> F,
-{
-    async fn find_answer(mut self) -> Result<Read<T>> {
-        let state = &self.client.0.reads;
-        let Selection { primary, probe } = state.selector.lock().select_primary(Instant::now());
-        std::iter::once(primary)
-            .chain(probe)
-            .for_each(|node| self.ask_node(node, None));
-        let mut failover_at = Instant::now() + FAILOVER_DELAY;
-        let mut failover_node_count = FAILOVER_NODE_COUNT;
-        // Set once a stale but acceptable answer has arrived.
-        let mut search_deadline: Option<Instant> = None;
-
-        while !self.attempts.is_expired()
-            && search_deadline.is_none_or(|deadline| Instant::now() < deadline)
-        {
-            let wake_at = search_deadline.map_or(failover_at, |deadline| deadline.min(failover_at));
-            let completion = self.attempts.wait_for_completion(wake_at).await;
-            let is_failover_due = completion.as_ref().is_none_or(|(node, _)| {
-                *node == primary && failover_node_count == FAILOVER_NODE_COUNT
-            });
-            match completion {
-                Some((node, Ok(read))) if read.certificate.get_height() < self.minimum_height => {
-                    self.keep_answer(read);
-                    self.ask_node(node, Some(POLL_INTERVAL));
-                }
-                Some((node, Ok(read))) if state.is_fresh_enough(&read.certificate) => {
-                    self.record_failures(self.lagging_nodes - NodeSet::from_node(node));
-                    return Ok(read);
-                }
-                Some((_, Ok(read))) => {
-                    self.keep_answer(read);
-                    search_deadline.get_or_insert(Instant::now() + SEARCH_TIMEOUT);
-                }
-                Some((node, Err(failure))) => {
-                    self.failures.add_failure(node, failure);
-                    self.failures.find_permanent_error().map_or(Ok(()), Err)?;
-                }
-                None => {
-                    self.record_failures(self.attempts.running_nodes & NodeSet::from_node(primary))
-                }
-            }
-            if is_failover_due || self.attempts.running_nodes.is_empty() {
-                let nodes = state
-                    .selector
-                    .lock()
-                    .select_alternatives(failover_node_count, self.attempts.started_nodes);
-                nodes.into_iter().for_each(|node| self.ask_node(node, None));
-                failover_node_count = failover_node_count.saturating_mul(2);
-                failover_at = Instant::now() + FAILOVER_DELAY;
-            }
-            if self.attempts.running_nodes.is_empty() {
-                break;
-            }
-        }
-
-        let read = self.newest.ok_or_else(|| self.failures.build_error())?;
-        let newest_height = read.certificate.get_height();
-        if newest_height < self.minimum_height {
-            return Err(Error::Behind {
-                newest_height,
-                minimum_height: self.minimum_height,
-            });
-        }
-        *state.last_search.lock() = Some((newest_height, Instant::now()));
-        Ok(read)
-    }
-
-    fn ask_node(&mut self, node: NodeIndex, delay: Option<Duration>) {
-        let (client, fetch) = (self.client.clone(), (self.fetch)(node));
-        self.attempts.start_attempt(node, async move {
-            if let Some(delay) = delay {
-                sleep(delay).await;
-            }
-            let sent_at = Instant::now();
-            let result = fetch.await;
-            let (state, now) = (&client.0.reads, Instant::now());
-            match &result {
-                Ok(read) if state.is_fresh_enough(&read.certificate) => state
-                    .selector
-                    .lock()
-                    .record_success(node, Some(now - sent_at), now),
-                // A stale view is the node's fault only if another node has a fresh one.
-                Ok(_) => {}
-                Err(_) => state.selector.lock().record_failure(node, now),
-            }
-            result
-        });
-    }
-
-    fn keep_answer(&mut self, read: Read<T>) {
-        self.lagging_nodes.insert(read.node);
-        self.newest = self
-            .newest
-            .take()
-            .into_iter()
-            .chain([read])
-            .max_by_key(|read| read.certificate.get_height());
-    }
-
-    fn record_failures(&self, nodes: NodeSet) {
-        nodes.iter().for_each(|node| {
-            self.client
-                .0
-                .reads
-                .selector
-                .lock()
-                .record_failure(node, Instant::now())
-        });
-    }
+pub(super) async fn request_certificate(
+    channel: Channel,
+    minimum_height: Option<Height>,
+) -> Result<Response<proto::GetCertificateResponse>, Status> {
+    let minimum_height = minimum_height.map(Into::into);
+    (ViewsClient::new(channel).max_decoding_message_size(MAX_CERTIFICATE_RESPONSE_BYTES))
+        .get_certificate(proto::GetCertificateRequest { minimum_height })
+        .await
 }

@@ -435,14 +435,17 @@ impl Writer {
     async fn submit_pending_changes(
         &self,
         write: &mut Write,
-        deadline: Option<Instant>,
+        mut deadline: Option<Instant>,
     ) -> Result<WriteCommit> {
         let is_first_submission = write.attempt.request.is_none();
         let request = match write.attempt.request.clone() {
             Some(request) => request,
             None => {
                 let request = self.sign_pending_changes(write)?;
+                let started_at = Instant::now();
                 self.records.add_request(&request).await;
+                // A slow disk is not the nodes' delay.
+                deadline = deadline.map(|deadline| deadline + started_at.elapsed());
                 write.attempt.request.insert(request).clone()
             }
         };

@@ -4,6 +4,7 @@ mod earlier_epochs;
 mod epoch_starts;
 mod fresh;
 mod mock;
+mod slow_link;
 mod writer;
 
 use std::collections::HashSet;
@@ -112,7 +113,10 @@ async fn keep_working_ingress_and_avoid_failing_one() {
                 .count()
         };
         if behavior == Behavior::Honest {
-            assert!(count_submissions(ingress) > 80, "{submissions:?}");
+            assert!(
+                count_submissions(0) + count_submissions(8) > 80,
+                "{submissions:?}"
+            );
         } else {
             assert!(
                 count_submissions(ingress) < 20 && count_submissions(8 - ingress) > 80,
@@ -139,8 +143,46 @@ async fn report_unavailable_after_trying_all_regions() {
     );
     let submissions = mock.submissions.lock();
     assert!(matches!(submissions[0], (0 | 8, _)));
-    let nodes: HashSet<_> = submissions.iter().map(|(node, _)| node).collect();
-    assert_eq!(nodes.len(), 16, "{submissions:?}");
+    let regions: HashSet<_> = submissions.iter().map(|(node, _)| node % 8).collect();
+    assert_eq!(regions.len(), 8, "{submissions:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn share_streams_among_clients_of_one_connector() {
+    let mock = MockCluster::start().await;
+    let connector = mock.build_connector(&mock.credential);
+    let [first, second, separate] = [
+        connector.clone(),
+        connector.clone(),
+        connector.with_own_streams(),
+    ]
+    .map(|connector| mock.open_client_with(connector));
+    submit_route(&first, &mock.generated.operator_keys[0], 0)
+        .await
+        .unwrap();
+    drop(first);
+    assert!(second.get_submit_counts().opened_stream_count > 0);
+    assert_eq!(separate.get_submit_counts().opened_stream_count, 0);
+    submit_route(&second, &mock.generated.operator_keys[0], 1)
+        .await
+        .unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keep_streams_across_epoch_change() {
+    let mock = MockCluster::start().await;
+    let (client, key) = (mock.open_client(), &mock.generated.operator_keys[0]);
+    while client.get_submit_counts().opened_stream_count < 10 {
+        submit_route(&client, key, 0).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+    mock.change_epoch(false);
+    for metric in 1..20 {
+        let commit = submit_route(&client, key, metric).await.unwrap();
+        assert_eq!(commit.certificate.get_height().epoch, 2);
+    }
+    assert_eq!(client.get_cluster().get_epoch(), 2);
+    assert_eq!(client.get_submit_counts().opened_stream_count, 10);
 }
 
 #[tokio::test(flavor = "multi_thread")]

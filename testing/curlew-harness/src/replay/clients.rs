@@ -87,7 +87,8 @@ impl Writers {
     pub fn build_client(&self, region: usize, name: &str) -> Result<Client> {
         let state_directory = self.state_directory.path().join(format!("{name}-{region}"));
         let connector = self.get_gateway(region).get_connector().clone();
-        Ok(Client::new(connector, &state_directory)?)
+        // Each client stands for a process.
+        Ok(Client::new(connector.with_own_streams(), &state_directory)?)
     }
 
     pub fn iter_operator_clients(&self) -> impl Iterator<Item = &Client> {

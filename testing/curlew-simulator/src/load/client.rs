@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
-use curlew_client::dispatch::{Command, Dispatcher, FailureKind, NodeFailure, Tag};
+use curlew_client::dispatch::{Command, Dispatcher, FailureKind, NodeFailure, StreamIndex, Tag};
 use curlew_client::{Connector, SUBMIT_TIMEOUT};
 use curlew_protocol::Refusal;
 use curlew_types::{NodeIndex, Request, View, verify_certificate};
@@ -38,7 +38,7 @@ pub struct Client {
     dispatcher: Dispatcher,
     /// The dispatcher's time at simulated time 0.
     origin: Instant,
-    stream_ids: BTreeMap<NodeIndex, StreamId>,
+    stream_ids: BTreeMap<StreamIndex, StreamId>,
     next_tag: Tag,
     /// Each running submission, and whether it has been sent.
     running: HashMap<Tag, (Submission, bool)>,
@@ -85,14 +85,14 @@ impl Client {
             self.output.processor_time += costs::CLIENT_SUBMISSION;
         }
         for (id, event) in std::mem::take(&mut self.events) {
-            let Some((&node, _)) = self.stream_ids.iter().find(|(_, other)| **other == id) else {
+            let Some((&index, _)) = self.stream_ids.iter().find(|(_, other)| **other == id) else {
                 continue;
             };
             self.output.processor_time += costs::CLIENT_MESSAGE;
-            if let Err(failure) = self.handle_event(simulator, node, event) {
-                self.stream_ids.remove(&node);
+            if let Err(failure) = self.handle_event(simulator, index, event) {
+                self.stream_ids.remove(&index);
                 streams.close_stream(id);
-                self.dispatcher.close_stream(node, failure, now);
+                self.dispatcher.close_stream(index, failure, now);
             }
         }
         self.execute_commands(simulator, streams);
@@ -102,22 +102,22 @@ impl Client {
     fn handle_event(
         &mut self,
         simulator: &Simulator,
-        node: NodeIndex,
+        index: StreamIndex,
         event: StreamEvent,
     ) -> Result<(), NodeFailure> {
         let now = self.origin + simulator.now;
         match event {
-            StreamEvent::Connected => self.dispatcher.handle_connection(node, now),
+            StreamEvent::Connected => self.dispatcher.handle_connection(index, now),
             StreamEvent::Broken(cause) => {
                 return Err(NodeFailure::new(FailureKind::Unreachable, cause));
             }
             StreamEvent::Response { credit, results } => {
-                self.dispatcher.handle_credit(node, credit, false, now);
+                self.dispatcher.handle_credit(index, credit, false, now);
                 for (tag, result) in results {
                     match result {
-                        Ok(view) => self.handle_receipt(simulator, node, tag, &view)?,
+                        Ok(view) => self.handle_receipt(simulator, index, tag, &view)?,
                         Err(refusal) => (self.dispatcher).handle_refusal(
-                            node,
+                            index,
                             tag,
                             &convert_refusal(&refusal),
                             now,
@@ -132,11 +132,11 @@ impl Client {
     fn handle_receipt(
         &mut self,
         simulator: &Simulator,
-        node: NodeIndex,
+        index: StreamIndex,
         tag: Tag,
         view: &View,
     ) -> Result<(), NodeFailure> {
-        let Some(request) = self.dispatcher.accept_proof(node, tag) else {
+        let Some(request) = self.dispatcher.accept_proof(index, tag) else {
             return Ok(());
         };
         self.output.processor_time += costs::CLIENT_RECEIPT;
@@ -147,7 +147,7 @@ impl Client {
             return Err(NodeFailure::from_invalid_response("the receipt is invalid"));
         }
         (self.dispatcher).handle_receipt(
-            node,
+            index,
             tag,
             true,
             view.get_height(),
@@ -167,15 +167,15 @@ impl Client {
         let mut messages: BTreeMap<StreamId, Vec<_>> = BTreeMap::new();
         for command in self.dispatcher.poll_commands(self.origin + simulator.now) {
             let closed_id = match command {
-                Command::Open(node) => {
+                Command::Open(index, node) => {
                     self.output.processor_time += costs::CLIENT_CONNECTION;
                     let id = streams.open_stream(simulator, self.index, self.location, node);
-                    self.stream_ids.insert(node, id)
+                    self.stream_ids.insert(index, id)
                 }
-                Command::Close(node) => self.stream_ids.remove(&node),
-                Command::Send(node, tag, _) => {
+                Command::Close(index) => self.stream_ids.remove(&index),
+                Command::Send(index, tag, _) => {
                     if let Some((id, (submission, is_sent))) =
-                        self.stream_ids.get(&node).zip(self.running.get_mut(&tag))
+                        self.stream_ids.get(&index).zip(self.running.get_mut(&tag))
                     {
                         self.output.hedged_count += u64::from(std::mem::replace(is_sent, true));
                         messages
@@ -185,6 +185,8 @@ impl Client {
                     }
                     None
                 }
+                // Simulated nodes deny no request.
+                Command::Call(..) => None,
                 Command::Fail(tag, _) => {
                     self.end_submission(tag, false);
                     None

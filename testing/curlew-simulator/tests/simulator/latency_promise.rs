@@ -7,8 +7,8 @@ use clap::ValueEnum;
 use curlew_simulator::LoadReport;
 use curlew_simulator::byzantine::Behavior;
 
-use crate::COMMIT_TIMEOUT;
 use crate::load::simulate_load;
+use crate::{COMMIT_TIMEOUT, SECOND};
 
 const LOAD: &str = "--nodes 10 --rate 500 --fault-at-s 1";
 /// A fifth of the peak load, on a fifth of four cores.
@@ -132,7 +132,7 @@ fn keep_latency_promise_through_crashes_and_after_outages_in_both_client_modes()
 fn open_no_connections_for_late_receipts() -> Result<()> {
     let [healthy, delayed] = ["healthy", "selective"].map(check_promise);
     let (healthy, delayed) = (healthy?.total, delayed?.total);
-    assert!(delayed.hedged_request_count > delayed.request_count as u64 / 2);
+    assert!(delayed.p99 > SECOND / 2 && delayed.hedged_request_count > 1000);
     assert!(delayed.opened_connection_count <= healthy.opened_connection_count + 100);
     Ok(())
 }

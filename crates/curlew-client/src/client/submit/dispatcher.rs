@@ -1,49 +1,61 @@
-//! Assigns requests to streams, and hedges the late ones (`docs/api.md`). No I/O: time is an argument.
+//! Assigns requests to streams, and hedges the late ones. The rules are those of "Failover" in
+//! `docs/api.md`. No I/O: time is an argument.
 
 use curlew_types::{Author, DELTA, Height, NodeIndex, NodeSet, WireRequest};
 use rand::Rng;
 use tokio::time::Instant;
 
 use super::Tag;
-use super::backlog::BacklogWindow;
-use super::requests::PendingRequests;
-use super::stream_set::{BASE_STREAM_COUNT, Health, Stream, StreamSet};
-use super::stream_state::{Attempt, INITIAL_CREDIT};
+use super::denial::Failures;
+use super::requests::{PendingRequest, PendingRequests};
+use super::stream_set::{Phase, StreamIndex, StreamSet};
+use super::stream_state::Attempt;
 use super::timeouts::{
-    HEDGE_TIMEOUT, HISTORY_INTERVAL, PROBE_INTERVAL, PROMISED_LATENCY, SUBMIT_TIMEOUT,
-    SWEEP_INTERVAL,
+    HEDGE_TIMEOUT, HISTORY_INTERVAL, PROMISED_LATENCY, SUBMIT_TIMEOUT, SWEEP_INTERVAL,
+    compute_size_delay,
 };
 use crate::client::failure::{FailureKind, NodeFailure};
+use crate::transfer_monitor::PROGRESS_INTERVAL;
 use crate::{Connector, Error};
 
+/// A timely receipt adds its cost, divided by this, to the hedge budget. The budget decays within as
+/// many seconds, so it holds one second of requests.
+const HEDGE_DIVISOR: u32 = 8;
+/// While receipts are late, a backlog gets one part in this many of the committed cost.
+const BACKLOG_DIVISOR: usize = 8;
 /// A request that two nodes have delayed goes to this many more, since a third delay would break the promise.
 const REPEATED_HEDGE_STREAM_COUNT: usize = 3;
+/// If so many denials are fewer than f + 1, nodes without a stream are asked too.
+const MAX_DENIAL_COUNT: usize = 7;
 
 pub enum Command {
-    Open(NodeIndex),
-    Send(NodeIndex, Tag, WireRequest),
-    Close(NodeIndex),
+    /// Replaces the stream's connection, if it has one.
+    Open(StreamIndex, NodeIndex),
+    Send(StreamIndex, Tag, WireRequest),
+    Close(StreamIndex),
+    /// Submits the request outside the streams. [`Dispatcher::handle_call_failure`] takes a failure.
+    Call(NodeIndex, Tag, WireRequest),
     /// The request has ended without a receipt.
     Fail(Tag, Error),
 }
 
 pub struct Dispatcher {
     requests: PendingRequests,
-    backlog: BacklogWindow,
     set: StreamSet,
-    /// A stream has been demoted since the last sweep.
-    has_new_fault: bool,
-    /// The greatest height of any receipt, and a time at which its node had not reached it.
+    /// The cost that may be hedged, and when it was computed.
+    hedge_budget: (f64, Instant),
+    /// The cost of the backlog that may be sent.
+    backlog_budget: usize,
+    /// The greatest height of any receipt, and when the last two receipts that raised it arrived.
     max_height: Height,
-    certified_at: Option<Instant>,
-    next_broadcast_at: Instant,
-    next_search_at: Instant,
-    /// A late request has committed on its first stream, so the cluster is slow and hedges would only
-    /// add load. Until this time a request that is not lost waits twice as long for its hedge.
-    slow_until: Instant,
-    next_sweep_at: Instant,
+    certified_at: [Instant; 2],
+    /// The last progress of a large request or receipt on a slow link.
+    progress_at: Option<Instant>,
+    free_hedge_at: Option<Instant>,
+    next_free_hedge_at: Instant,
     next_probe_at: Instant,
-    /// No timer runs after this time unless a request is pending.
+    next_sweep_at: Option<Instant>,
+    /// No stream connects after this time, unless a request is pending.
     active_until: Instant,
     commands: Vec<Command>,
 }
@@ -56,28 +68,28 @@ impl Dispatcher {
     pub fn new(connector: Connector, rng: &mut impl Rng, now: Instant) -> Self {
         Self {
             requests: PendingRequests::default(),
-            backlog: BacklogWindow::new(now),
             set: StreamSet::new(connector, rng, now),
-            has_new_fault: false,
+            hedge_budget: (0.0, now),
+            backlog_budget: 0,
             max_height: Height::default(),
-            certified_at: None,
-            next_broadcast_at: now,
-            next_search_at: now,
-            slow_until: now,
-            next_sweep_at: now,
+            certified_at: [now; 2],
+            progress_at: None,
+            free_hedge_at: None,
+            next_free_hedge_at: now,
             next_probe_at: now,
+            next_sweep_at: None,
             active_until: now,
             commands: Vec::new(),
         }
     }
 
-    /// Whether requests are pending, and all streams have failed.
-    fn is_unavailable(&self) -> bool {
-        self.requests.total_cost > 0 && self.set.have_all_failed()
+    pub fn is_connected(&self, index: StreamIndex) -> bool {
+        (self.set.streams.get(index))
+            .is_some_and(|stream| matches!(stream.phase, Phase::Connecting | Phase::Open))
     }
 
-    pub fn has_demoted_stream(&self) -> bool {
-        (self.set.streams.iter()).any(|stream| stream.health >= Health::Late)
+    pub fn get_node(&self, index: StreamIndex) -> Option<NodeIndex> {
+        Some(self.set.streams.get(index)?.node)
     }
 
     /// `tag` is greater than all earlier tags.
@@ -88,602 +100,672 @@ impl Dispatcher {
         deadline: Instant,
         now: Instant,
     ) {
-        self.active_until = now + 2 * HISTORY_INTERVAL;
+        self.active_until = now + HISTORY_INTERVAL;
         self.requests.insert(tag, request, deadline, now);
+        self.schedule_sweep(deadline);
+    }
+
+    pub fn get_request_deadline(&self, tag: Tag) -> Option<Instant> {
+        Some(
+            self.requests
+                .requests
+                .get(&tag)?
+                .get_deadline(self.progress_at),
+        )
+    }
+
+    /// A connection has moved part of a message at `time`.
+    pub fn handle_transfer_progress(&mut self, time: Instant) {
+        if !self.requests.max_transfer_delay.is_zero() {
+            self.progress_at = Some(time);
+        }
+    }
+
+    /// Whether the client's own link may explain all delays. That lasts only as long as a slow link
+    /// needs for the pending requests, counted from `started_at`.
+    fn is_transferring(&self, started_at: Instant, now: Instant) -> bool {
+        (self.progress_at).is_some_and(|time| now < time + PROGRESS_INTERVAL)
+            && now < started_at + self.requests.max_transfer_delay
     }
 
     pub fn cancel_request(&mut self, tag: Tag) {
         self.requests.remove(tag);
     }
 
-    pub fn handle_connection(&mut self, node: NodeIndex, now: Instant) {
-        if let Some(connection) = self.set.get_connection(node) {
-            connection.record_connection(now);
+    /// Keeps the requests, and the streams whose nodes have the same key and address in the new epoch.
+    /// The commands of the old epoch must have been taken.
+    pub fn change_epoch(&mut self, connector: Connector, now: Instant) {
+        let (mut kept_nodes, node_count) = (Vec::new(), connector.get_nodes().len());
+        for index in 0..self.set.streams.len() {
+            let node = connector.find_same_node(&self.set.connector, self.set.streams[index].node);
+            kept_nodes.push(node.filter(|_| index < node_count));
+            if kept_nodes[index].is_none() {
+                let failure = NodeFailure::new(FailureKind::Unreachable, "it has left the cluster");
+                self.close_stream(index, failure, now);
+            }
+        }
+        self.set.connector = connector;
+        self.set.assign_nodes(&kept_nodes, now);
+        for pending in self.requests.requests.values_mut() {
+            pending.failures = None;
+        }
+    }
+
+    pub fn handle_connection(&mut self, index: StreamIndex, now: Instant) {
+        let (stream, selector) = (&mut self.set.streams[index], &mut self.set.selector);
+        stream.phase = Phase::Open;
+        // The handshakes take two round trips.
+        let round_trip = (selector.get_round_trip(index)).min((now - stream.opened_at) / 2);
+        selector.set_round_trip(index, round_trip);
+        if selector.are_all_failing() {
+            (stream.probed_at, self.next_probe_at) = (self.set.started_at, now);
         }
     }
 
     pub fn handle_credit(
         &mut self,
-        node: NodeIndex,
+        index: StreamIndex,
         credit: usize,
         is_draining: bool,
         now: Instant,
     ) {
-        let Some(connection) = self.set.get_connection(node) else {
-            return;
-        };
-        if std::mem::replace(&mut connection.credit, credit) == INITIAL_CREDIT {
+        let state = &mut self.set.streams[index].state;
+        if state.credit.replace(credit).is_none() {
             self.requests.mark_all_ready();
         }
-        if is_draining && !std::mem::replace(&mut connection.is_draining, true) {
+        if is_draining && !std::mem::replace(&mut state.is_draining, true) {
             let failure = NodeFailure::new(FailureKind::Unavailable, "this node is stopping");
-            self.record_fault(node, Health::Failed, failure, now);
+            self.set.record_failure(index, failure, now);
         }
     }
 
-    /// Returns the request that the proof with `tag` must be verified against, if one is expected.
-    pub fn accept_proof(&mut self, node: NodeIndex, tag: Tag) -> Option<WireRequest> {
-        self.set.get_connection(node)?.accept_proof(tag)
+    /// Returns the request that the proof with `tag` must be verified against. It does so only once
+    /// per attempt, so a node cannot cause further verifications.
+    pub fn accept_proof(&mut self, index: StreamIndex, tag: Tag) -> Option<WireRequest> {
+        let attempt = self.set.streams[index].state.attempts.get_mut(&tag)?;
+        (!std::mem::replace(&mut attempt.has_proof, true)).then(|| attempt.request.clone())
+    }
+
+    fn remove_attempt(&mut self, index: StreamIndex, tag: Tag) -> Option<Attempt> {
+        let attempt = self.set.streams.get_mut(index)?.state.remove_attempt(tag)?;
+        if let Some(pending) = self.requests.get_mut(tag) {
+            pending.holder_count -= u8::from(!attempt.is_lost);
+        }
+        if self.requests.has_queued() {
+            (self.requests.ready_operators).insert(attempt.request.get_author());
+        }
+        Some(attempt)
     }
 
     /// Ends a request with a verified receipt. Unless `is_applied`, it may have needed no decision.
     pub fn handle_receipt(
         &mut self,
-        node: NodeIndex,
+        index: StreamIndex,
         tag: Tag,
         is_applied: bool,
         height: Height,
         now: Instant,
     ) {
         let pending = self.requests.remove(tag);
-        if let Some(pending) = &pending {
-            self.backlog.record_commit(pending.request.get_cost(), now);
-        }
-        let Some((index, attempt)) = self.remove_attempt(node, tag) else {
+        let Some(attempt) = self.remove_attempt(index, tag) else {
             return;
         };
-        let stream = &mut self.set.streams[index];
         if height > self.max_height {
-            (self.max_height, self.certified_at) =
-                (height, self.certified_at.max(stream.proven_sent_at));
+            (self.max_height, self.certified_at) = (height, [self.certified_at[1], now]);
         }
-        stream.proven_sent_at = stream.proven_sent_at.max(Some(attempt.sent_at));
-        self.record_receipt(index, &attempt, now);
-        if let Some(pending) = &pending
-            && attempt.is_first
-            && !pending.probed_nodes.contains(node)
-            && (pending.is_hedged || now >= pending.hedge_at)
-        {
-            self.slow_until = now + PROMISED_LATENCY;
+        let (cost, latency) = (
+            attempt.request.get_cost(),
+            now.duration_since(attempt.started_at),
+        );
+        let is_late = latency > HEDGE_TIMEOUT + self.set.selector.get_round_trip(index);
+        let stream = &mut self.set.streams[index];
+        (stream.receipt_at, stream.failure) = (now, None);
+        stream.state.grow_window(&attempt.request, is_late, now);
+        let selector = &mut self.set.selector;
+        // The answer to a copy shows that a failing node works, but not how fast it is.
+        let is_sample = attempt.is_first || (pending.is_some() && !selector.is_failing(index));
+        if is_sample && is_applied && attempt.sent_at >= stream.failed_at {
+            selector.record_latency(index, latency, now - self.set.started_at);
+            self.set.is_searching = false;
         }
-        let first_sent_at =
-            (pending.filter(|_| is_applied)).and_then(|pending| pending.first_sent_at);
-        // The latency of a slow cluster varies, so a later request can commit first without any loss.
-        let timer_start = now + DELTA * u32::from(now < self.slow_until);
-        for stream in &mut self.set.streams {
-            if let Some(connection) = stream.connection.as_mut().filter(|_| stream.node != node) {
-                connection.start_loss_timer(tag, &attempt, first_sent_at, timer_start);
+        if !stream.state.is_draining {
+            if selector.are_all_failing() {
+                if pending.is_some() {
+                    self.set.clear_failures(now);
+                    self.requests.mark_all_ready();
+                }
+            } else if selector.is_failing(index) && !self.set.is_late(index, now) {
+                self.set.selector.clear_failure(index);
             }
+        }
+        if let Some(pending) = pending {
+            self.add_hedge_budget(
+                f64::from(!is_late) * cost as f64 / f64::from(HEDGE_DIVISOR),
+                now,
+            );
+            self.backlog_budget += if is_late {
+                cost / BACKLOG_DIVISOR
+            } else {
+                2 * cost
+            };
+            // On a slow link, only a timely copy of the same request proves that its first node is slow.
+            let is_transferring = self.is_transferring(attempt.sent_at, now);
+            if !(is_transferring && is_late) {
+                let is_whole_commit = is_applied && attempt.is_first && !is_transferring;
+                self.start_loss_timers(index, tag, &attempt, is_whole_commit, now);
+            }
+            self.blame_denying_streams(&pending, now);
         }
     }
 
-    fn record_receipt(&mut self, index: usize, attempt: &Attempt, now: Instant) -> Option<()> {
-        let stream = &mut self.set.streams[index];
-        let connection = stream.connection.as_mut()?;
-        let is_late = now >= connection.compute_timeout(attempt);
-        connection.grow_window(&attempt.request, is_late);
-        stream.receipt_at = Some(now);
-        if connection.is_draining {
-            return None;
-        }
-        stream.failure = None;
-        stream.health = match stream.health {
-            health if health < Health::Late => Health::Healthy,
-            _ if attempt.is_first && attempt.sent_at >= stream.demoted_until && !is_late => {
-                // Requests that have ended elsewhere no longer count against the stream.
-                loop {
-                    match connection
-                        .get_first_timeout()
-                        .filter(|&(time, _)| now >= time)
-                    {
-                        None => break Health::Healthy,
-                        Some((_, tag)) if self.requests.get_mut(tag).is_some() => {
-                            break Health::Late;
-                        }
-                        Some((_, tag)) => connection.remove_attempt(tag),
-                    };
+    /// Returns the new budget.
+    fn add_hedge_budget(&mut self, cost: f64, now: Instant) -> f64 {
+        let (budget, updated_at) = self.hedge_budget;
+        let decay = (-(now - updated_at).as_secs_f64() / f64::from(HEDGE_DIVISOR)).exp();
+        self.hedge_budget = (budget * decay + cost, now);
+        self.hedge_budget.0
+    }
+
+    /// Stream `winner` has committed `attempt`, so the others must answer their earlier attempts of
+    /// that request. If it `is_whole_commit`, the cluster works, and that holds for all requests.
+    fn start_loss_timers(
+        &mut self,
+        winner: StreamIndex,
+        tag: Tag,
+        attempt: &Attempt,
+        is_whole_commit: bool,
+        now: Instant,
+    ) {
+        for (index, stream) in self.set.streams.iter_mut().enumerate() {
+            if index != winner && !stream.state.attempts.is_empty() {
+                let own_sent_at = (stream.state.attempts.get(&tag)).map(|own| own.sent_at);
+                let sent_until = (is_whole_commit.then_some(attempt.sent_at))
+                    .or(own_sent_at.filter(|time| *time <= attempt.sent_at));
+                if let Some(sent_until) = sent_until {
+                    let round_trips =
+                        [index, winner].map(|index| self.set.selector.get_round_trip(index));
+                    // The latency of a slow cluster varies more.
+                    let margin =
+                        (now - attempt.started_at).saturating_sub(HEDGE_TIMEOUT + round_trips[1]);
+                    let due_at = now
+                        + round_trips[0].saturating_sub(round_trips[1])
+                        + margin
+                        + SWEEP_INTERVAL;
+                    stream.state.start_loss_timer(sent_until, due_at);
                 }
             }
-            _ => Health::Late,
-        };
-        Some(())
+        }
     }
 
-    /// Also returns the index of the stream.
-    fn remove_attempt(&mut self, node: NodeIndex, tag: Tag) -> Option<(usize, Attempt)> {
-        let index = self.set.find_index(node)?;
-        let attempt = (self.set.streams[index].connection.as_mut()?).remove_attempt(tag)?;
-        if self.requests.has_queued() {
-            (self.requests.ready_operators).insert(attempt.request.get_author());
+    fn blame_denying_streams(&mut self, committed: &PendingRequest, now: Instant) {
+        for index in 0..self.set.streams.len() {
+            if committed.is_denied_by(self.set.streams[index].node) {
+                let reason = "it has refused a request that another node committed";
+                let failure = NodeFailure::new(FailureKind::Unavailable, reason);
+                self.set.record_failure(index, failure, now);
+            }
         }
-        Some((index, attempt))
     }
 
     pub fn handle_refusal(
         &mut self,
-        node: NodeIndex,
+        index: StreamIndex,
         tag: Tag,
         failure: &NodeFailure,
         now: Instant,
     ) {
-        let Some((index, attempt)) = self.remove_attempt(node, tag) else {
+        let Some(attempt) = self.remove_attempt(index, tag) else {
             return;
         };
-        let is_confirmed = self.release_request(node, tag, failure, now);
-        let stream = &mut self.set.streams[index];
-        match failure.kind {
-            FailureKind::Overloaded => {
-                (stream.overloaded_at, stream.failure) = (Some(now), Some((node, failure.clone())));
-                if let Some(connection) = &mut stream.connection {
-                    connection.shrink_window(attempt.request.get_author(), now);
-                }
-                if now >= attempt.sent_at + SWEEP_INTERVAL {
-                    self.set.demote_stream(index, Health::Late, now);
-                }
-            }
-            FailureKind::Unauthorized | FailureKind::Refused => {
-                // The node judges requests again, even if it admits none.
-                if !stream.is_draining() {
-                    stream.health = stream.health.min(Health::Late);
-                }
-                if !is_confirmed {
-                    self.record_fault(node, Health::Late, failure.clone(), now);
-                }
-            }
-            _ => self.record_fault(node, Health::Failed, failure.clone(), now),
+        if now >= attempt.started_at + SWEEP_INTERVAL {
+            // An honest node may take that long to find that it is overloaded.
+            (self.set).record_delay(index, failure.kind != FailureKind::Overloaded, now);
         }
+        let (node, stream) = (self.set.streams[index].node, &mut self.set.streams[index]);
+        if failure.kind == FailureKind::Overloaded {
+            stream.failure = Some((node, failure.clone()));
+            stream
+                .state
+                .shrink_window(attempt.request.get_author(), now);
+        } else if !failure.is_denial() {
+            self.set.record_failure(index, failure.clone(), now);
+        } else if self.set.selector.are_all_failing() {
+            // The node judges requests again, even if it admits none.
+            self.set.clear_failures(now);
+        }
+        self.release_request(node, tag, failure, now);
     }
 
     /// Handles the claim that the request's `deadline_unix_us` has passed. Before the submission's
-    /// own deadline, that shows a clock error: returns the request, to be sent to `node` without one.
+    /// own deadline, that shows a clock error: returns the request, to be sent again without one.
+    /// It does so only once per attempt, so a node cannot cause further transmissions.
     pub fn handle_expiry(
         &mut self,
-        node: NodeIndex,
+        index: StreamIndex,
         tag: Tag,
         failure: &NodeFailure,
         now: Instant,
     ) -> Option<WireRequest> {
-        if (self.requests.get_mut(tag)).is_none_or(|pending| now >= pending.deadline) {
-            // The timers have already judged the stream's delay.
-            self.remove_attempt(node, tag);
+        if self
+            .get_request_deadline(tag)
+            .is_none_or(|deadline| now >= deadline)
+        {
+            self.remove_attempt(index, tag);
             return None;
         }
-        let request = self.set.get_connection(node)?.repeat_attempt(tag);
-        if request.is_none() {
-            self.handle_refusal(node, tag, failure, now);
+        let attempt = self.set.streams[index].state.attempts.get_mut(&tag)?;
+        if !std::mem::replace(&mut attempt.is_repeated, true) {
+            return Some(attempt.request.clone());
         }
-        request
+        self.handle_refusal(index, tag, failure, now);
+        None
     }
 
     /// The stream has broken, or has carried an invalid answer.
-    pub fn close_stream(&mut self, node: NodeIndex, failure: NodeFailure, now: Instant) {
-        let index = self.set.find_index(node);
-        let Some(connection) = index.and_then(|index| self.set.streams[index].connection.take())
-        else {
+    pub fn close_stream(&mut self, index: StreamIndex, failure: NodeFailure, now: Instant) {
+        if !self.is_connected(index) {
             return;
-        };
-        self.commands.push(Command::Close(node));
-        self.record_fault(node, Health::Failed, failure.clone(), now);
-        for tag in connection.list_tags() {
-            self.release_request(node, tag, &failure, now);
+        }
+        if self.set.is_late(index, now) {
+            self.set.record_delay(index, true, now);
+        }
+        let stream = &mut self.set.streams[index];
+        stream.phase = Phase::Closed;
+        let (node, tags) = (stream.node, stream.state.list_tags());
+        self.commands.push(Command::Close(index));
+        self.set.record_failure(index, failure.clone(), now);
+        for tag in tags {
+            if self.remove_attempt(index, tag).is_some() {
+                self.release_request(node, tag, &failure, now);
+            }
         }
     }
 
-    fn record_fault(
-        &mut self,
-        node: NodeIndex,
-        health: Health,
-        failure: NodeFailure,
-        now: Instant,
-    ) {
-        if let Some(index) = self.set.find_index(node) {
-            self.has_new_fault |= self.set.streams[index].health < Health::Late;
-            self.set.streams[index].failure = Some((node, failure));
-            self.set.demote_stream(index, health, now);
-        }
-    }
-
-    /// Stops waiting for `node` to commit the request. Returns whether the request has thereby failed.
-    fn release_request(
+    pub fn handle_call_failure(
         &mut self,
         node: NodeIndex,
         tag: Tag,
         failure: &NodeFailure,
         now: Instant,
-    ) -> bool {
+    ) {
+        let failures = (self.requests.get_mut(tag)).and_then(|pending| pending.failures.as_ref());
+        // An epoch change has ended the calls.
+        if failures.is_some_and(|failures| failures.called_nodes.is_some()) {
+            self.release_request(node, tag, failure, now);
+        }
+    }
+
+    /// Handles the `failure` of a request at `node`: the request ends, or goes to other nodes.
+    fn release_request(&mut self, node: NodeIndex, tag: Tag, failure: &NodeFailure, now: Instant) {
         let Some(pending) = self.requests.get_mut(tag) else {
-            return false;
-        };
-        if let Some(error) = pending.record_failure(node, failure, &self.set.connector) {
-            self.requests.remove(tag);
-            self.commands.push(Command::Fail(tag, error));
-            return true;
-        }
-        let is_unheld = pending.holders == pending.probed_nodes;
-        let is_first_denial = pending.denying_nodes == NodeSet::from_node(node);
-        let needs_quorum =
-            is_unheld && pending.denying_nodes.contains(node) && pending.is_denied_by_majority();
-        if is_unheld {
-            self.requests.enqueue(tag);
-        }
-        if is_first_denial {
-            self.broadcast_request(tag, BASE_STREAM_COUNT, now);
-        } else if needs_quorum {
-            self.confirm_denial(tag, now);
-        }
-        false
-    }
-
-    /// Sends the request to a quorum, which holds the f + 1 honest nodes that confirm a true refusal.
-    fn confirm_denial(&mut self, tag: Tag, now: Instant) {
-        let quorum = self.set.connector.get_cluster().get_quorum();
-        self.set.add_streams(quorum, now);
-        self.broadcast_request(tag, quorum, now);
-    }
-
-    /// Sends the request on those of the first `stream_count` streams that have credit.
-    fn broadcast_request(&mut self, tag: Tag, stream_count: usize, now: Instant) {
-        let Some(operator) = self
-            .requests
-            .get_mut(tag)
-            .map(|pending| pending.request.get_author())
-        else {
             return;
         };
-        for index in 0..stream_count.min(self.set.streams.len()) {
-            if self.set.streams[index].may_send(operator, false, now) {
-                self.send_request(index, tag, now);
-            }
+        let connector = &self.set.connector;
+        pending.is_retry |= failure.kind == FailureKind::Overloaded;
+        let failures = (pending.failures).get_or_insert_with(|| Box::new(Failures::new(connector)));
+        let error = (failures.add_failure(node, failure, &pending.request, connector))
+            .or_else(|| failures.find_refusal(self.set.is_holding(tag)));
+        if let Some(error) = error.filter(|error| !error.is_partial_refusal()) {
+            self.requests.remove(tag);
+            return self.commands.push(Command::Fail(tag, error));
+        }
+        let cluster = connector.get_cluster();
+        if (MAX_DENIAL_COUNT..=cluster.get_max_faulty_count())
+            .contains(&failures.denying_nodes.len())
+            && failures.called_nodes.is_none()
+        {
+            // A quorum holds the f + 1 honest nodes that confirm a true denial.
+            let stream_nodes =
+                NodeSet::from_iter(self.set.streams.iter().map(|stream| stream.node));
+            let nodes = (connector.get_nodes() - stream_nodes)
+                .iter()
+                .take(cluster.get_quorum());
+            let nodes = failures.called_nodes.insert(nodes.collect());
+            let build_call = |node| Command::Call(node, tag, pending.request.clone());
+            self.commands.extend(nodes.iter().map(build_call));
+        }
+        if pending.holder_count == 0 {
+            self.requests.enqueue(tag);
+        }
+        let is_oldest = self.requests.requests.keys().next() == Some(&tag);
+        if failure.is_denial()
+            || (is_oldest
+                && failure.kind != FailureKind::Overloaded
+                && !self.set.selector.are_all_failing())
+        {
+            self.send_copies(tag, 2, now);
         }
     }
 
-    /// Returns `None` if the node holds the request or has denied it.
-    fn send_request(&mut self, index: usize, tag: Tag, now: Instant) -> Option<()> {
-        self.connect_unused_stream(index, now);
-        let (pending, stream) = (self.requests.get_mut(tag)?, &mut self.set.streams[index]);
-        if pending.denying_nodes.contains(stream.node) || !pending.holders.insert(stream.node) {
-            return None;
+    fn send_request(&mut self, index: StreamIndex, tag: Tag, now: Instant) -> Option<()> {
+        if self.set.streams[index].phase == Phase::Unused {
+            let node = self.set.connect_stream(index, now);
+            self.commands.push(Command::Open(index, node));
         }
-        let (connection, request) = (stream.connection.as_mut()?, pending.request.clone());
+        let (pending, stream) = (self.requests.get_mut(tag)?, &mut self.set.streams[index]);
+        let request = pending.request.clone();
+        let round_trip = self.set.selector.get_round_trip(index);
+        let handshake_delay = 2 * round_trip * u32::from(stream.phase != Phase::Open);
         let attempt = Attempt {
             request: request.clone(),
             sent_at: now,
-            is_first: *pending.first_sent_at.get_or_insert(now) == now,
+            started_at: now + handshake_delay + compute_size_delay(&request),
+            is_first: pending.holder_count == 0,
+            is_lost: false,
             has_proof: false,
             is_repeated: false,
         };
-        if pending.holders - pending.probed_nodes == NodeSet::from_node(stream.node) {
-            (pending.sent_at, pending.hedge_at) = (now, connection.compute_timeout(&attempt));
-            self.requests.dequeue(tag);
-        }
-        connection.insert_attempt(tag, attempt);
-        self.commands.push(Command::Send(stream.node, tag, request));
+        // A refusal does not restart the timer, since each faulty node could refuse just in time.
+        let timeout_at = attempt.started_at + self.set.selector.get_hedge_timeout(index);
+        let hedge_at = *pending.hedge_at.get_or_insert(timeout_at);
+        pending.holder_count += 1;
+        stream.state.insert_attempt(tag, attempt);
+        self.commands.push(Command::Send(index, tag, request));
+        self.schedule_sweep(hedge_at.max(now + SWEEP_INTERVAL).min(timeout_at));
         Some(())
+    }
+
+    /// A request does not wait for its copy on a failing stream.
+    fn send_probe(&mut self, index: StreamIndex, tag: Tag, now: Instant) -> Option<()> {
+        self.send_request(index, tag, now);
+        if self.set.selector.is_failing(index) {
+            self.set.streams[index]
+                .state
+                .attempts
+                .get_mut(&tag)?
+                .is_lost = true;
+            self.requests.get_mut(tag)?.holder_count -= 1;
+        }
+        Some(())
+    }
+
+    /// Whether stream `index` can take the request with `tag` now.
+    fn may_send(&self, index: StreamIndex, tag: Tag, now: Instant) -> bool {
+        let pending = &self.requests.requests[&tag];
+        (self.set).may_send(index, pending.request.get_author(), pending.is_retry, now)
+            && !self.has_tried(index, tag)
+    }
+
+    /// Whether the node of stream `index` holds the request with `tag`, or has denied it.
+    fn has_tried(&self, index: StreamIndex, tag: Tag) -> bool {
+        let stream = &self.set.streams[index];
+        stream.state.attempts.contains_key(&tag)
+            || self.requests.requests[&tag].is_denied_by(stream.node)
+    }
+
+    /// Sends a request on up to `max_count` more streams: the best ones in regions that do not hold
+    /// it. Returns those streams.
+    fn send_copies(&mut self, tag: Tag, max_count: usize, now: Instant) -> Vec<StreamIndex> {
+        let (ranking, mut targets) = (self.set.selector.rank_peers(), Vec::new());
+        while targets.len() < max_count {
+            let holders = ranking.iter().filter(|&&index| self.has_tried(index, tag));
+            let regions = Vec::from_iter(holders.map(|&index| self.set.get_region(index)));
+            let pending = &self.requests.requests[&tag];
+            let failures = pending.failures.as_ref();
+            let candidates = ranking.iter().filter(|&&index| {
+                let node = self.set.streams[index].node;
+                self.set.may_send(
+                    index,
+                    pending.request.get_author(),
+                    self.set.is_overloaded(index),
+                    now,
+                ) && !self.has_tried(index, tag)
+                    && failures.is_none_or(|failures| !failures.has_failed(node))
+            });
+            let Some(&index) = candidates.min_by_key(|&&index| {
+                let is_repeated = regions.contains(&self.set.get_region(index));
+                (self.set.selector.is_failing(index), is_repeated)
+            }) else {
+                break;
+            };
+            self.send_request(index, tag, now);
+            self.requests.dequeue(tag);
+            targets.push(index);
+        }
+        targets
+    }
+
+    fn schedule_sweep(&mut self, time: Instant) {
+        self.next_sweep_at = Some(self.next_sweep_at.map_or(time, |next| next.min(time)));
+    }
+
+    fn is_active(&self, now: Instant) -> bool {
+        now < self.active_until || !self.requests.requests.is_empty()
     }
 
     /// Returns the time at which [`Self::poll_commands`] is due even without an event.
     pub fn get_deadline(&self, now: Instant) -> Option<Instant> {
-        let expires_at = self.requests.get_first_deadline();
-        let is_active = expires_at.is_some() || now < self.active_until;
-        let deadlines = [
-            expires_at,
-            is_active.then(|| self.set.get_connect_deadline()),
-            self.get_sweep_deadline(now),
-        ];
-        deadlines.into_iter().flatten().min()
-    }
-
-    fn get_sweep_deadline(&self, now: Instant) -> Option<Instant> {
-        let timeouts = self.set.streams.iter().filter_map(Stream::get_timeout);
-        let has_work = self.requests.has_queued() || self.has_new_fault;
-        Some(
-            timeouts
-                .chain(has_work.then_some(now))
-                .min()?
-                .max(self.next_sweep_at),
-        )
+        let connect_at = (self
+            .is_active(now)
+            .then(|| self.set.find_next_connection(now)))
+        .flatten();
+        let connect_at = connect_at.map(|(time, _)| time.max(now + SWEEP_INTERVAL));
+        self.next_sweep_at.into_iter().chain(connect_at).min()
     }
 
     /// Runs the timers, and sends the queued requests that have credit.
     pub fn poll_commands(&mut self, now: Instant) -> Vec<Command> {
-        self.expire_requests(now);
-        if self.get_sweep_deadline(now).is_some_and(|time| now >= time) {
-            self.next_sweep_at = now + SWEEP_INTERVAL;
+        if self.next_sweep_at.take_if(|time| now >= *time).is_some() {
             self.check_streams(now);
-            self.hedge_oldest_request(now);
-            self.hedge_late_requests(now);
+            self.check_requests(now);
             self.requests.mark_all_ready();
         }
-        if self.is_unavailable() {
-            self.set.add_all_regions(now);
+        if self.is_active(now)
+            && let Some(index) = self.set.take_due_connection(now)
+        {
+            let node = self.set.connect_stream(index, now);
+            self.commands.push(Command::Open(index, node));
         }
-        if now >= self.set.get_connect_deadline() {
-            self.maintain_connections(now);
-        }
-        if !self.requests.ready_operators.is_empty() {
-            let mut ranking = self.set.rank_streams(now);
+        if self.set.selector.are_all_failing() {
+            self.backlog_budget = 0;
+            self.probe_for_quorum(now);
+        } else {
             while let Some(operator) = self.requests.ready_operators.pop_first() {
-                self.send_queued(operator, &mut ranking, now);
+                self.send_queued(operator, now);
             }
         }
-        self.send_probe(now);
+        if self.requests.has_queued() {
+            self.schedule_sweep(now + SWEEP_INTERVAL);
+        } else {
+            self.backlog_budget = 0;
+        }
+        self.take_commands()
+    }
+
+    pub fn take_commands(&mut self) -> Vec<Command> {
         std::mem::take(&mut self.commands)
     }
 
-    /// Demotes the late streams. Closes the dead ones.
+    /// A timeout cannot tell a faulty node from a stalled cluster, so it moves no requests by itself.
     fn check_streams(&mut self, now: Instant) {
         for index in 0..self.set.streams.len() {
-            let stream = &self.set.streams[index];
-            match stream.get_timeout() {
-                // An honest node answers each request within `SUBMIT_TIMEOUT`, even in a stall.
-                Some(time) if now >= time + SUBMIT_TIMEOUT => {
-                    self.close_stream(stream.node, build_timeout_failure(), now)
-                }
-                Some(time)
-                    if now >= time.max(stream.receipt_at.unwrap_or(time)) + PROMISED_LATENCY =>
-                {
-                    self.record_fault(stream.node, Health::Failed, build_timeout_failure(), now)
-                }
-                Some(time) if now >= time && stream.health < Health::Late => {
-                    self.record_fault(stream.node, Health::Late, build_timeout_failure(), now)
-                }
-                _ => {}
-            }
-        }
-    }
-
-    fn maintain_connections(&mut self, now: Instant) {
-        self.requests.enqueue_denied();
-        if let Some(node) = self
-            .set
-            .connect_next_stream(self.count_needed_streams(), now)
-        {
-            self.commands.push(Command::Open(node));
-            self.next_probe_at = now;
-        }
-        if let Some(node) = self.set.select_replaced_node(now) {
-            self.close_stream(node, build_timeout_failure(), now);
-        }
-        while let Some(stream) = self.set.pop_idle_stream(self.count_needed_streams(), now) {
-            (self.commands).extend(stream.connection.map(|_| Command::Close(stream.node)));
-        }
-    }
-
-    /// After a fault, one request finds out which nodes work, and whether the whole cluster is stalled.
-    fn hedge_oldest_request(&mut self, now: Instant) {
-        let has_new_fault = std::mem::take(&mut self.has_new_fault);
-        let Some((tag, oldest)) = self.requests.iter().next() else {
-            return;
-        };
-        let answer_times = (self.set.streams.iter())
-            .filter_map(|stream| stream.receipt_at.max(stream.overloaded_at));
-        let answered_at = answer_times.fold(oldest.submitted_at, Instant::max);
-        // A stream that is already demoted reports no new fault.
-        let is_stuck = now >= oldest.hedge_at && now >= answered_at + HEDGE_TIMEOUT;
-        if oldest.is_denied_by_majority()
-            && now
-                >= self
-                    .next_broadcast_at
-                    .max(oldest.submitted_at + PROMISED_LATENCY)
-        {
-            self.next_broadcast_at = now + PROMISED_LATENCY;
-            self.confirm_denial(tag, now);
-        } else if now
-            >= self
-                .next_search_at
-                .max(answered_at + oldest.compute_search_delay())
-            && (!oldest.failed_nodes.is_empty() || self.set.have_all_failed())
-        {
-            self.search_all_nodes(tag, now);
-        } else if now >= answered_at + PROMISED_LATENCY {
-            // The nodes of all streams may be faulty. The other regions count as failed until they commit.
-            let previous_count = self.set.streams.len();
-            self.set.add_all_regions(now);
-            for index in previous_count..self.set.streams.len() {
-                self.send_request(index, tag, now);
-                self.set.demote_stream(index, Health::Failed, now);
-            }
-        }
-        if (has_new_fault && now >= self.slow_until)
-            || ((has_new_fault || is_stuck) && now >= self.next_broadcast_at)
-        {
-            self.next_broadcast_at = now + PROMISED_LATENCY;
-            self.broadcast_request(tag, BASE_STREAM_COUNT, now);
-        }
-    }
-
-    /// Sends the request to every node, since those of all streams may be faulty or cut off. A new
-    /// stream counts as failed until it commits. Searches send at most one copy per Δ on average.
-    fn search_all_nodes(&mut self, tag: Tag, now: Instant) {
-        let (previous_count, node_count) =
-            (self.set.streams.len(), self.set.connector.get_nodes().len());
-        self.next_search_at = now + PROMISED_LATENCY.max(DELTA * node_count as u32);
-        self.set.add_streams(node_count, now);
-        for index in 0..self.set.streams.len() {
-            let stream = &mut self.set.streams[index];
-            if stream.connection.is_none() {
-                stream.connect(now);
-                self.commands.push(Command::Open(stream.node));
-            }
-            if !stream.is_draining()
-                && self
-                    .requests
-                    .get_mut(tag)
-                    .is_some_and(|pending| !pending.failed_nodes.contains(stream.node))
-            {
-                self.send_copy(index, tag, now);
-            }
-            if index >= previous_count {
-                self.set.demote_stream(index, Health::Failed, now);
-            }
-        }
-    }
-
-    /// In a stall every stream is late and none loses requests, so hedging stops by itself.
-    fn hedge_late_requests(&mut self, now: Instant) {
-        let losing_nodes = (self.set).collect_nodes(|stream| {
-            stream.get_timeout().is_some() && stream.is_losing_requests(now)
-        });
-        let mut timeouts = self.set.streams.iter().filter_map(Stream::get_timeout);
-        if losing_nodes.is_empty() && timeouts.all(|time| now < time) {
-            return;
-        }
-        let extra_delay = HEDGE_TIMEOUT * u32::from(now < self.slow_until);
-        let late = self.requests.iter().filter_map(|(tag, pending)| {
-            let is_lost = (pending.holders - losing_nodes).is_empty();
-            (!pending.holders.is_empty() && (is_lost || now >= pending.hedge_at + extra_delay))
-                .then_some((tag, is_lost))
-        });
-        let (late, mut ranking): (Vec<_>, _) = (late.collect(), self.set.rank_streams(now));
-        ranking.sort_by_key(|&index| self.set.streams[index].has_recent_fault(now));
-        for (tag, is_lost) in late {
-            let Some(pending) = self.requests.get_mut(tag) else {
+            let Some(timeout_at) = self.set.get_timeout(index) else {
                 continue;
             };
-            let targets = ranking.iter().copied().filter(|&index| {
-                let stream = &self.set.streams[index];
-                (is_lost || (stream.health < Health::Late && !stream.is_overloaded(now)))
-                    && ((!pending.is_hedged && stream.health < Health::Late)
-                        || stream.receipt_at > Some(pending.sent_at))
-                    && !(pending.holders | pending.denying_nodes | losing_nodes)
-                        .contains(stream.node)
-                    && stream.may_send(pending.request.get_author(), pending.is_retry, now)
+            self.schedule_sweep(timeout_at.max(now + SWEEP_INTERVAL));
+            // On a slow link, a request cannot be answered before it has arrived.
+            let silent_since = (self.progress_at).map_or(timeout_at, |time| {
+                time.clamp(timeout_at, timeout_at + self.requests.max_transfer_delay)
             });
-            let target_count = if pending.is_hedged {
-                REPEATED_HEDGE_STREAM_COUNT
-            } else {
-                1
-            };
-            let targets: Vec<_> = targets.take(target_count).collect();
-            if let Some(&first) = targets.first() {
-                pending.record_hedge(self.set.streams[first].get_round_trip(), now);
-            }
-            for index in targets {
-                self.send_request(index, tag, now);
+            let stream = &mut self.set.streams[index];
+            if now >= silent_since + SUBMIT_TIMEOUT {
+                // An honest node answers each request within `SUBMIT_TIMEOUT`, even in a stall.
+                self.close_stream(index, build_timeout_failure(), now);
+            } else if now >= timeout_at && stream.state.take_expired_loss_timer(now) {
+                self.abandon_stream(index, now);
+            } else if now + HEDGE_TIMEOUT >= silent_since.max(stream.receipt_at) + PROMISED_LATENCY
+            {
+                self.set.record_failure(index, build_timeout_failure(), now);
             }
         }
     }
 
-    /// A busy client needs the credit of more nodes.
-    fn count_needed_streams(&self) -> usize {
-        (self.requests.total_cost / INITIAL_CREDIT + 1)
-            .min(self.requests.get_count())
-            .min(self.set.connector.get_nodes().len())
-    }
-
-    fn connect_unused_stream(&mut self, index: usize, now: Instant) {
-        let stream = &mut self.set.streams[index];
-        if stream.connection.is_none() && stream.health != Health::Failed {
-            stream.connect(now);
-            self.commands.push(Command::Open(stream.node));
+    /// Stops waiting for the requests of a stream that has lost one.
+    fn abandon_stream(&mut self, index: StreamIndex, now: Instant) {
+        self.set.record_delay(index, true, now);
+        self.set.record_failure(index, build_timeout_failure(), now);
+        for (&tag, attempt) in &mut self.set.streams[index].state.attempts {
+            if !std::mem::replace(&mut attempt.is_lost, true)
+                && let Some(pending) = self.requests.get_mut(tag)
+            {
+                pending.holder_count -= 1;
+            }
         }
     }
 
-    fn send_queued(&mut self, operator: Author, ranking: &mut Vec<usize>, now: Instant) {
-        while let Some((tag, pending, is_backlog)) = self.requests.get_next_queued(operator, now) {
-            let (cost, sent_cost) = (pending.request.get_cost(), self.requests.get_sent_cost());
-            let is_overloaded = self.set.streams[ranking[0]].is_overloaded(now);
-            if is_backlog && !self.backlog.may_send(cost, sent_cost, is_overloaded, now) {
+    /// Ends, queues and hedges requests, the oldest first.
+    fn check_requests(&mut self, now: Instant) {
+        let is_outage = self.set.selector.are_all_failing();
+        let (mut due_tags, mut next_at) = (Vec::new(), None::<Instant>);
+        for (&tag, pending) in &mut self.requests.requests {
+            pending.deadline = pending.get_deadline(self.progress_at);
+            let hedge_at = pending.hedge_at.unwrap_or(pending.deadline);
+            if now >= pending.deadline.min(hedge_at) || pending.holder_count == 0 || is_outage {
+                due_tags.push(tag);
+            }
+            let due_at = hedge_at.max(now + SWEEP_INTERVAL).min(pending.deadline);
+            next_at = next_at
+                .into_iter()
+                .chain([due_at.max(now + DELTA / 10)])
+                .min();
+        }
+        next_at
+            .into_iter()
+            .for_each(|time| self.schedule_sweep(time));
+        for tag in due_tags {
+            let pending = &self.requests.requests[&tag];
+            if now >= pending.deadline
+                || (is_outage
+                    && pending.holder_count == 0
+                    && now >= pending.submitted_at + PROMISED_LATENCY)
+            {
+                self.fail_request(tag, now);
+            } else if pending.holder_count == 0 {
+                self.requests.enqueue(tag);
+            } else if !is_outage {
+                self.hedge_request(tag, now);
+            }
+        }
+    }
+
+    /// One hedge per `HEDGE_TIMEOUT` is free, so the oldest request finds a working node without a budget.
+    /// On a slow link it is one per transfer.
+    fn hedge_request(&mut self, tag: Tag, now: Instant) -> Option<()> {
+        let pending = self.requests.get_mut(tag)?;
+        let cost = pending.request.get_cost();
+        let max_count = if pending.is_hedged {
+            REPEATED_HEDGE_STREAM_COUNT
+        } else {
+            1
+        };
+        let is_free = now >= self.next_free_hedge_at
+            && !(self.free_hedge_at).is_some_and(|time| self.is_transferring(time, now));
+        if !is_free && self.add_hedge_budget(0.0, now) < (max_count * cost) as f64 {
+            return None;
+        }
+        let targets = self.send_copies(tag, max_count, now);
+        let first = &self.set.streams[*targets.first()?].state.attempts[&tag];
+        let hedge_at =
+            first.started_at + HEDGE_TIMEOUT + self.set.selector.get_round_trip(targets[0]);
+        let pending = self.requests.get_mut(tag)?;
+        (pending.hedge_at, pending.is_hedged) = (Some(hedge_at), true);
+        if is_free {
+            (self.free_hedge_at, self.next_free_hedge_at) = (Some(now), hedge_at);
+        } else {
+            self.add_hedge_budget(-((targets.len() * cost) as f64), now);
+        }
+        Some(())
+    }
+
+    fn fail_request(&mut self, tag: Tag, now: Instant) -> Option<()> {
+        let pending = self.requests.remove(tag)?;
+        // Only new certificates prove that a quorum exists: a node without one still answers the
+        // requests that are already decided, and votes in flight can complete one after a cut.
+        let has_quorum = self.certified_at[0] > pending.submitted_at + HEDGE_TIMEOUT
+            && now < self.certified_at[1] + 2 * HEDGE_TIMEOUT;
+        let refusal = (pending.failures.as_ref())
+            .and_then(|failures| failures.find_refusal(self.set.is_holding(tag)));
+        let error = refusal.unwrap_or_else(|| {
+            if has_quorum && (pending.holder_count == 0 || pending.is_retry) {
+                return Error::Overloaded(
+                    "no node had capacity for the request before its deadline".into(),
+                );
+            }
+            self.set.collect_failures(has_quorum).build_error()
+        });
+        self.commands.push(Command::Fail(tag, error));
+        Some(())
+    }
+
+    fn send_queued(&mut self, operator: Author, now: Instant) {
+        while let Some((tag, is_backlog)) = self.requests.get_next_queued(operator, now) {
+            let pending = &self.requests.requests[&tag];
+            let (cost, is_new) = (pending.request.get_cost(), pending.hedge_at.is_none());
+            let is_idle =
+                || (self.set.streams.iter()).all(|stream| stream.state.attempts.is_empty());
+            if is_backlog && self.backlog_budget < cost && !is_idle() {
                 return;
             }
-            let first = &self.set.streams[ranking[0]];
-            if self.set.streams.len() < self.count_needed_streams()
-                && (first.health < Health::Late || first.is_committing())
-                && !first.may_send(operator, pending.is_retry, now)
-            {
-                self.set.add_streams(self.count_needed_streams(), now);
-                (0..self.set.streams.len())
-                    .for_each(|index| self.connect_unused_stream(index, now));
-                *ranking = self.set.rank_streams(now);
-                continue;
-            }
-            let Some(&index) = ranking.iter().find(|&&index| {
-                let stream = &self.set.streams[index];
-                stream.may_send(operator, pending.is_retry, now)
-                    && !pending.denying_nodes.contains(stream.node)
-            }) else {
-                let usable_nodes = self
+            let Some(best) = (self.set.selector).find_best(|index| self.may_send(index, tag, now))
+            else {
+                if (self
                     .set
-                    .collect_nodes(|stream| stream.health != Health::Failed);
-                if usable_nodes.is_empty() || !(usable_nodes - pending.denying_nodes).is_empty() {
+                    .selector
+                    .find_best(|index| !self.has_tried(index, tag)))
+                .is_some()
+                {
                     return;
                 }
-                // It must not block the operator's other requests. `maintain_connections` queues it again.
+                // It must not block the operator's other requests. The next sweep queues it again.
                 self.requests.dequeue(tag);
+                self.schedule_sweep(now + SWEEP_INTERVAL);
                 continue;
             };
-            self.send_request(index, tag, now);
+            let probe = is_new
+                .then(|| self.select_probe(best, operator, now))
+                .flatten();
+            if probe.is_none_or(|index| self.set.selector.is_failing(index)) {
+                self.send_request(best, tag, now);
+            }
+            if let Some(index) = probe {
+                self.send_probe(index, tag, now);
+            }
             self.requests.dequeue(tag);
-            if is_backlog {
-                self.backlog.record_transmission(cost);
-            }
-            let stream = &mut self.set.streams[index];
-            if stream.health < Health::Late {
-                stream.serving_since.get_or_insert(now);
-            }
+            self.backlog_budget = self
+                .backlog_budget
+                .saturating_sub(cost * usize::from(is_backlog));
         }
     }
 
-    /// Also sends the newest request to an unhealthy stream, which can thereby recover its rank.
-    fn send_probe(&mut self, now: Instant) -> Option<()> {
-        let (tag, newest) = self.requests.iter().next_back()?;
-        if now >= self.next_probe_at
-            && (newest.first_sent_at.is_none_or(|time| time == now) || self.requests.is_queued(tag))
-        {
-            let index = self
-                .set
-                .select_probe_stream(self.count_needed_streams(), now)?;
-            (self.set.streams[index].probed_at, self.next_probe_at) = (now, now + PROBE_INTERVAL);
-            self.send_copy(index, tag, now);
+    /// Unless its stream is failing, a probe is a request's only transmission, since a node that forwards nothing can still answer
+    /// a copy. While the `best` stream is late, or is new and untested, probes show whether other regions commit.
+    fn select_probe(
+        &mut self,
+        best: StreamIndex,
+        operator: Author,
+        now: Instant,
+    ) -> Option<StreamIndex> {
+        if now >= self.next_probe_at && (self.set.is_searching || self.set.is_late(best, now)) {
+            let region = self.set.get_region(best);
+            let index = self.set.select_next_probed(operator, now, |set, index| {
+                set.get_region(index) != region && !set.selector.is_failing(index)
+            })?;
+            self.next_probe_at = now + SWEEP_INTERVAL;
+            return Some(index);
         }
-        Some(())
+        self.set.select_challenger(operator, now)
     }
 
-    /// Sends a copy for whose answer the request does not wait.
-    fn send_copy(&mut self, index: usize, tag: Tag, now: Instant) -> Option<()> {
-        let (pending, node) = (self.requests.get_mut(tag)?, self.set.streams[index].node);
-        if !(pending.holders | pending.denying_nodes).contains(node) {
-            pending.probed_nodes.insert(node);
-            self.send_request(index, tag, now);
-        }
-        Some(())
-    }
-
-    fn expire_requests(&mut self, now: Instant) {
-        let mut tallies = [None, None];
-        while let Some((tag, pending)) = self.requests.pop_expired(now) {
-            // Only a recent receipt proves that a quorum exists, and only with a new certificate:
-            // a node without a quorum still answers the requests that are already decided,
-            // and votes in flight can complete a certificate after a cut.
-            let has_quorum = self.certified_at > Some(pending.submitted_at + HEDGE_TIMEOUT)
-                && self.set.streams.iter().any(|stream| {
-                    stream.health != Health::Failed
-                        && (stream.receipt_at).is_some_and(|time| {
-                            time > pending.submitted_at && now < time + HEDGE_TIMEOUT
-                        })
-                });
-            let was_queued = pending.holders.is_empty()
-                || (!pending.is_hedged && pending.sent_at > pending.submitted_at + HEDGE_TIMEOUT);
-            let error = if let Some(refusal) = pending.find_refusal() {
-                refusal
-            } else if has_quorum && was_queued {
-                Error::Overloaded("no node had capacity for the request before its deadline".into())
-            } else {
-                (tallies[usize::from(has_quorum)]
-                    .get_or_insert_with(|| self.set.collect_failures(has_quorum)))
-                .build_error()
-            };
-            self.commands.push(Command::Fail(tag, error));
-        }
+    /// In an outage requests wait in the client, and the newest one tests a stream every 2 Δ.
+    fn probe_for_quorum(&mut self, now: Instant) -> Option<()> {
+        let (&tag, newest) =
+            (self.requests.requests.last_key_value()).filter(|_| now >= self.next_probe_at)?;
+        let index =
+            (self.set).select_next_probed(newest.request.get_author(), now, |set, index| {
+                let stream = &set.streams[index];
+                !stream.state.attempts.contains_key(&tag) && !newest.is_denied_by(stream.node)
+            })?;
+        self.next_probe_at = now + 2 * DELTA + compute_size_delay(&newest.request);
+        self.send_request(index, tag, now)
     }
 }

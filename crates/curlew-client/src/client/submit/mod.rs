@@ -1,31 +1,31 @@
 //! Submission of requests over streams, with failover (`docs/api.md`).
 
-mod backlog;
+mod denial;
 pub mod dispatcher;
 mod driver;
 mod requests;
 mod stream;
-mod stream_set;
+pub mod stream_set;
 mod stream_state;
 #[cfg(test)]
 mod tests;
 mod timeouts;
 
 use std::num::NonZeroU32;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
-use curlew_types::{Certificate, DELTA, NodeIndex, Outcome, Receipt, WireRequest};
+use curlew_types::{Certificate, NodeIndex, Outcome, Receipt, WireRequest};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::Instant;
 
 use self::driver::{Driver, Submission};
 pub use self::timeouts::SUBMIT_TIMEOUT;
-use self::timeouts::{ADMISSION_GRACE, compute_size_delay};
+use self::timeouts::compute_size_delay;
 use super::Client;
 use super::clock::Clock;
 use super::floor::Durability;
-use crate::{Error, Result};
+use crate::{Connector, Error, Result};
 
 /// Most submissions that one client runs at once. It bounds the client's memory.
 pub const MAX_SUBMISSION_COUNT: NonZeroU32 = NonZeroU32::new(1 << 17).unwrap();
@@ -44,7 +44,7 @@ pub struct Commit {
     pub node: NodeIndex,
 }
 
-/// The work that failures and delays have caused one client in its current epoch.
+/// The work that failures and delays have caused the streams of one client.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct SubmitCounts {
     /// Each stream has its own connection.
@@ -53,26 +53,47 @@ pub struct SubmitCounts {
     pub hedged_request_count: u64,
 }
 
-/// What all submissions of one client share.
+/// The request streams that the clients of one [`Connector`] share, in all epochs.
 pub struct SubmitState {
     permits: Semaphore,
     counts: Arc<Mutex<SubmitCounts>>,
     driver: Mutex<Option<mpsc::UnboundedSender<Submission>>>,
 }
 
-impl Default for SubmitState {
-    fn default() -> Self {
-        Self {
-            permits: Semaphore::new(MAX_SUBMISSION_COUNT.get() as usize),
-            counts: Arc::default(),
-            driver: Mutex::default(),
-        }
+/// Weak, so that the streams close with the last client.
+#[derive(Clone, Debug, Default)]
+pub struct SharedStreams(Arc<Mutex<Weak<SubmitState>>>);
+
+impl SharedStreams {
+    pub fn get_state(&self) -> Arc<SubmitState> {
+        let mut shared = self.0.lock();
+        shared.upgrade().unwrap_or_else(|| {
+            let state = Arc::new(SubmitState {
+                permits: Semaphore::new(MAX_SUBMISSION_COUNT.get() as usize),
+                counts: Arc::default(),
+                driver: Mutex::default(),
+            });
+            *shared = Arc::downgrade(&state);
+            state
+        })
+    }
+}
+
+impl SubmitState {
+    fn start_submission(&self, connector: &Connector, submission: Submission) {
+        let mut driver = self.driver.lock();
+        driver.take_if(|driver| driver.is_closed());
+        let start_driver = || Driver::start(connector.clone(), Arc::clone(&self.counts));
+        driver
+            .get_or_insert_with(start_driver)
+            .send(submission)
+            .ok();
     }
 }
 
 impl Client {
     pub fn get_submit_counts(&self) -> SubmitCounts {
-        *self.get_newest().0.submits.counts.lock()
+        *self.0.submits.counts.lock()
     }
 
     /// Submits `request` and verifies its receipt, within about [`SUBMIT_TIMEOUT`].
@@ -82,7 +103,8 @@ impl Client {
         self.submit_with_clock(request, None, None).await
     }
 
-    /// Like [`Self::submit_request`], but fails at `deadline` at the latest.
+    /// Like [`Self::submit_request`], but fails at `deadline`. Either limit is extended while a
+    /// request of 100 updates or more is moving over a slow link.
     pub async fn submit_request_until(
         &self,
         request: WireRequest,
@@ -100,45 +122,35 @@ impl Client {
     ) -> Result<Commit> {
         let deadline = deadline
             .unwrap_or_else(|| Instant::now() + SUBMIT_TIMEOUT + compute_size_delay(&request));
-        let deadline_unix_us = clock.map_or(0, |clock| {
-            (clock.get_time_us(deadline)).saturating_add(ADMISSION_GRACE.as_micros() as u64)
-        });
         // Not `Overloaded`: submissions also accumulate while no quorum is reachable.
         let _permit = (self.0.submits.permits.try_acquire()).map_err(|_| {
             Error::Unavailable(format!(
                 "this client already runs its maximum of {MAX_SUBMISSION_COUNT} submissions"
             ))
         })?;
-        // A height file that cannot be read does not stop a write.
-        let known_height = self.get_minimum_height().unwrap_or_default();
-        let client = self.get_newest();
-        let mut last_client = client;
-        let mut result = client
-            .submit_in_epoch(request.clone(), deadline, deadline_unix_us)
-            .await;
-        let is_temporary = |error: &Error| match error {
-            Error::Refused(_) => {
-                request.get_epoch() >= self.get_cluster().get_file().minimum_request_epoch
-            }
-            error => matches!(error, Error::Unavailable(_)),
+        let known_height = self.0.floor.get_recent_height();
+        let (result, receiver) = oneshot::channel();
+        let submission = Submission {
+            request,
+            deadline,
+            clock,
+            result,
         };
-        // An epoch change closes all connections, and its nodes refuse until they reach a quorum.
-        while result.as_ref().is_err_and(is_temporary)
-            && Instant::now() + DELTA < deadline
-            && client.0.connector.is_outdated()
-        {
-            if !last_client.0.connector.is_outdated() {
-                Box::pin(tokio::time::sleep(DELTA)).await;
-            }
-            last_client = self.get_newest();
-            result = last_client
-                .submit_in_epoch(request.clone(), deadline, deadline_unix_us)
-                .await;
+        (self.0.submits).start_submission(self.get_connector(), submission);
+        let (commit, superseding_entries) = (receiver.await)
+            .map_err(|_| Error::Unavailable("the runtime of this submission has ended".into()))??;
+        if !superseding_entries.is_empty() {
+            self.observe_entries(
+                superseding_entries
+                    .iter()
+                    .map(|(prefix, entry)| (*prefix, entry)),
+            );
         }
-        let commit = result?;
+        // Later reads must include this commit.
+        let height = commit.certificate.get_height();
+        (self.0.floor.raise_height(height, Durability::Written)).await?;
         // A lagging node can answer a repeated or superseded request from an older view. But if no
         // node has the newer one, the cluster may have lost it.
-        let height = commit.certificate.get_height();
         if height < known_height {
             let read = Box::pin(tokio::time::timeout_at(deadline, self.read_certificate())).await;
             if !matches!(read, Ok(Ok(_))) {
@@ -147,37 +159,6 @@ impl Client {
                 )));
             }
         }
-        Ok(commit)
-    }
-
-    async fn submit_in_epoch(
-        &self,
-        request: WireRequest,
-        deadline: Instant,
-        deadline_unix_us: u64,
-    ) -> Result<Commit> {
-        let (result, receiver) = oneshot::channel();
-        {
-            let mut driver = self.0.submits.driver.lock();
-            driver.take_if(|driver| driver.is_closed());
-            let driver = driver.get_or_insert_with(|| Driver::start(self));
-            driver
-                .send(Submission {
-                    request,
-                    deadline,
-                    deadline_unix_us,
-                    result,
-                })
-                .ok();
-        }
-        let commit = receiver.await.map_err(|_| {
-            Error::Unavailable("the epoch or the runtime of this submission has ended".into())
-        })??;
-        // Later reads must include this commit.
-        self.0
-            .floor
-            .raise_height(commit.certificate.get_height(), Durability::Written)
-            .await?;
         Ok(commit)
     }
 }

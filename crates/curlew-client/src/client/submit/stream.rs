@@ -3,48 +3,65 @@
 use bytes::Bytes;
 use curlew_rpc::proto::updates_client::UpdatesClient;
 use curlew_rpc::proto::{
-    MAX_RESPONSE_BYTES, SubmitStreamRequest, SubmitStreamResponse, TaggedBytes, split_into_messages,
+    MAX_RESPONSE_BYTES, SubmitRequest, SubmitStreamRequest, SubmitStreamResponse, TaggedBytes,
+    split_into_messages,
 };
 use curlew_rpc::transport::Channel;
-use curlew_types::{Certificate, NodeIndex, Receipt, WireRequest};
+use curlew_table::{Entry, Prefix};
+use curlew_types::{Certificate, NodeIndex, Receipt, WireCertificate, WireRequest};
 use futures::stream::{self, AbortHandle, BoxStream};
 use futures::{FutureExt, StreamExt, TryFutureExt};
 use tokio::sync::mpsc;
 
+use super::stream_set::StreamIndex;
 use super::{Commit, Tag};
 use crate::Connector;
+use crate::client::MAX_INLINE_PROOF_BYTES;
 use crate::client::certificates::run_computation;
 use crate::client::failure::{FailureKind, NodeFailure};
-use crate::client::floor::Durability;
-use crate::client::pool::Connection;
-use crate::client::{Client, MAX_INLINE_PROOF_BYTES};
+use crate::client::pool::{Connection, ConnectionPool, SharedChannel};
 
 /// Further messages to a node that does not read are dropped, and their requests time out.
 const MAX_UNSENT_MESSAGE_COUNT: usize = 8192;
 
 /// `Ok(None)` reports that the handshakes have completed.
-pub type StreamEvent = (NodeIndex, Result<Option<SubmitStreamResponse>, NodeFailure>);
+pub type StreamEvent = (
+    StreamIndex,
+    Result<Option<SubmitStreamResponse>, NodeFailure>,
+);
+
+/// A commit, and the entries that have superseded some of its updates.
+pub type VerifiedCommit = (Commit, Vec<(Prefix, Entry)>);
 
 /// Dropping this value ends its events and closes the connection.
 pub struct RequestStream {
     messages: mpsc::Sender<SubmitStreamRequest>,
     events: AbortHandle,
+    pub channel: SharedChannel,
     pub unsent: Vec<TaggedBytes>,
     /// The last certificate that the node sent.
     pub certificate: Bytes,
+    /// The highest epoch that the node has claimed.
+    pub epoch: u64,
+}
+
+fn build_updates_client(channel: Channel) -> UpdatesClient<Channel> {
+    UpdatesClient::new(channel).max_decoding_message_size(MAX_RESPONSE_BYTES)
 }
 
 impl RequestStream {
-    pub fn open(connector: &Connector, node: NodeIndex) -> (Self, BoxStream<'static, StreamEvent>) {
+    pub fn open(
+        connector: &Connector,
+        index: StreamIndex,
+        node: NodeIndex,
+    ) -> (Self, BoxStream<'static, StreamEvent>) {
         let connection = Connection::open(connector.clone().with_slow_keepalive(), node);
         let (messages, mut receiver) = mpsc::channel(MAX_UNSENT_MESSAGE_COUNT);
         let requests = stream::poll_fn(move |context| receiver.poll_recv(context));
-        let handshakes = connection.wait_for_channel().map_ok(|_| None);
-        let chain = connector.get_chain().clone();
-        // An epoch change closes all connections, so each new one asks for later cluster files.
+        let (channel, chain) = (connection.wait_for_channel(), connector.get_chain().clone());
+        // A node that an epoch has removed serves nothing but that epoch's cluster file.
         let start_call = |channel: Channel| async move {
-            let mut updates =
-                UpdatesClient::new(channel.clone()).max_decoding_message_size(MAX_RESPONSE_BYTES);
+            let mut updates = build_updates_client(channel.clone());
             tokio::join!(
                 updates.submit_stream(requests),
                 chain.fetch_later_files(channel)
@@ -56,20 +73,19 @@ impl RequestStream {
             Ok(responses.map(|response| Ok(Some(response?))))
         };
         let end = NodeFailure::new(FailureKind::Unreachable, "the node ended the stream");
-        let events = handshakes
-            .into_stream()
+        let events = (channel.clone().map_ok(|_| None).into_stream())
             .chain(responses.try_flatten_stream())
             .chain(stream::iter([Err(end)]));
-        let (events, handle) = stream::abortable(events.map(move |event| (node, event)));
-        (
-            Self {
-                messages,
-                events: handle,
-                unsent: Vec::new(),
-                certificate: Bytes::new(),
-            },
-            events.boxed(),
-        )
+        let (events, handle) = stream::abortable(events.map(move |event| (index, event)));
+        let stream = Self {
+            messages,
+            events: handle,
+            channel,
+            unsent: Vec::new(),
+            certificate: Bytes::new(),
+            epoch: connector.get_cluster().get_epoch(),
+        };
+        (stream, events.boxed())
     }
 
     pub fn flush_requests(&mut self) {
@@ -87,71 +103,74 @@ impl Drop for RequestStream {
     }
 }
 
-impl Client {
-    /// Verifies one response's `certificate`, and the proof of each request against it.
-    pub(super) async fn verify_receipts(
-        &self,
-        node: NodeIndex,
-        certificate: Bytes,
-        proofs: Vec<(Tag, WireRequest, Bytes)>,
-    ) -> Result<Vec<(Tag, Commit)>, NodeFailure> {
-        let certificate = self.decode_certificate(node, &certificate).await?;
-        let byte_count: usize = proofs.iter().map(|(.., proof)| proof.len()).sum();
-        let (client, height) = (self.clone(), certificate.get_height());
-        let verify_proofs = move || {
-            let verify_proof = |(tag, request, proof): (_, _, Bytes)| {
-                Ok((
-                    tag,
-                    client.build_commit(node, &certificate, request, &proof)?,
-                ))
-            };
-            proofs
-                .into_iter()
-                .map(verify_proof)
-                .collect::<Result<Vec<_>, NodeFailure>>()
-        };
-        let commits = if byte_count <= MAX_INLINE_PROOF_BYTES {
-            verify_proofs()?
-        } else {
-            run_computation(verify_proofs).await?
-        };
-        // One write for all requests. If it fails, each submission repeats it and reports the error.
-        self.0
-            .floor
-            .raise_height(height, Durability::Written)
-            .await
-            .ok();
-        Ok(commits)
-    }
+/// Submits `request` to a node without a stream.
+pub async fn call_node(
+    pool: &ConnectionPool,
+    node: NodeIndex,
+    request: WireRequest,
+    deadline_unix_us: u64,
+) -> Result<VerifiedCommit, NodeFailure> {
+    let message = SubmitRequest {
+        request: request.get_bytes().clone(),
+        deadline_unix_us,
+        ..Default::default()
+    };
+    let call = |channel| async { build_updates_client(channel).submit(message).await };
+    let response = pool.call_node(node, call).await?;
+    let channel = pool.get_connection(node).wait_for_channel();
+    let (connector, proofs) = (pool.get_connector(), vec![(0, request, response.proof)]);
+    let commits = verify_receipts(connector, node, channel, response.certificate, proofs).await?;
+    Ok(commits.into_iter().next().expect("one commit per proof").1)
+}
 
-    fn build_commit(
-        &self,
-        node: NodeIndex,
-        certificate: &Certificate,
-        request: WireRequest,
-        proof: &[u8],
-    ) -> Result<Commit, NodeFailure> {
-        let receipt = Receipt {
-            request,
-            certificate: certificate.to_wire(),
-            proof: borsh::from_slice(proof).map_err(NodeFailure::from_invalid_response)?,
-        };
-        let proven = receipt
-            .verify_proof()
-            .map_err(NodeFailure::from_invalid_response)?;
-        if !proven.superseding_entries.is_empty() {
-            self.observe_entries(
-                proven
-                    .superseding_entries
-                    .iter()
-                    .map(|(prefix, entry)| (*prefix, entry)),
-            );
-        }
-        Ok(Commit {
-            receipt,
-            certificate: certificate.clone(),
-            outcomes: proven.outcomes,
-            node,
-        })
+/// Verifies one response's `certificate`, and the proof of each request against it. The cluster
+/// file of a later epoch is fetched over `channel`.
+pub async fn verify_receipts(
+    connector: &Connector,
+    node: NodeIndex,
+    channel: SharedChannel,
+    certificate: Bytes,
+    proofs: Vec<(Tag, WireRequest, Bytes)>,
+) -> Result<Vec<(Tag, VerifiedCommit)>, NodeFailure> {
+    let wire: WireCertificate =
+        borsh::from_slice(&certificate).map_err(NodeFailure::from_invalid_response)?;
+    let chain = connector.get_chain();
+    if wire.header.height.epoch > chain.get_newest().get_epoch() {
+        Box::pin(chain.fetch_later_files(channel.await?)).await?;
     }
+    let cluster = chain.get_newest();
+    let certificate = (connector.certificates.verify_certificate(wire, &cluster)).await?;
+    let byte_count: usize = proofs.iter().map(|(.., proof)| proof.len()).sum();
+    let verify_proofs = move || {
+        let verify_proof = |(tag, request, proof): (_, _, Bytes)| {
+            Ok((tag, build_commit(node, &certificate, request, &proof)?))
+        };
+        proofs.into_iter().map(verify_proof).collect()
+    };
+    if byte_count <= MAX_INLINE_PROOF_BYTES {
+        verify_proofs()
+    } else {
+        run_computation(verify_proofs).await
+    }
+}
+
+fn build_commit(
+    node: NodeIndex,
+    certificate: &Certificate,
+    request: WireRequest,
+    proof: &[u8],
+) -> Result<VerifiedCommit, NodeFailure> {
+    let receipt = Receipt {
+        request,
+        certificate: certificate.to_wire(),
+        proof: borsh::from_slice(proof).map_err(NodeFailure::from_invalid_response)?,
+    };
+    let proven = (receipt.verify_proof()).map_err(NodeFailure::from_invalid_response)?;
+    let commit = Commit {
+        receipt,
+        certificate: certificate.clone(),
+        outcomes: proven.outcomes,
+        node,
+    };
+    Ok((commit, proven.superseding_entries))
 }

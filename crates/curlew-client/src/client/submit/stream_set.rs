@@ -1,379 +1,272 @@
-//! A client's streams: their nodes, their health and rank, and the rate at which they connect.
+//! A client's streams: their nodes, their rank, and the rate at which they connect.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use curlew_types::{Author, DELTA, NodeIndex, NodeSet, RegionIndex};
+use curlew_scheduling::PeerSelector;
+use curlew_types::{Author, DELTA, NodeIndex, RegionIndex};
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, RngExt, SeedableRng};
 use tokio::time::Instant;
 
+use super::Tag;
 use super::stream_state::StreamState;
-use super::timeouts::{
-    CONNECT_INTERVAL, DEMOTION_INTERVAL, HEDGE_TIMEOUT, HISTORY_INTERVAL, PROMISED_LATENCY,
-    SUBMIT_TIMEOUT,
-};
+use super::timeouts::{CONNECT_INTERVAL, HEDGE_TIMEOUT, HISTORY_INTERVAL, PROMISED_LATENCY};
 use crate::Connector;
 use crate::client::failure::{FailureKind, FailureTally, NodeFailure};
+use crate::client::placement::{MAX_CONNECTION_COUNT, estimate_round_trip, take_next_node};
 
-/// The streams that stay connected: two to the client's own region, and five to other regions.
-pub const BASE_STREAM_COUNT: usize = 7;
+/// Stays the same when the stream moves to another node.
+pub type StreamIndex = usize;
 
-/// In descending order of preference.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Health {
-    Healthy,
-    /// The first stream was demoted, and this one has committed nothing since.
-    Unconfirmed,
-    /// The same after the demotion of any stream of its own region.
-    Suspected,
-    /// Until it commits a new request in time.
-    Late,
-    /// Broken or unavailable. It gets only probes, until it commits or denies one.
-    Failed,
+#[derive(Clone, Copy, PartialEq)]
+pub enum Phase {
+    /// It connects at its first use.
+    Unused,
+    Connecting,
+    Open,
+    /// It waits for its turn to connect.
+    Closed,
 }
 
 pub struct Stream {
     pub node: NodeIndex,
-    region: RegionIndex,
-    max_round_trip: Duration,
-    /// `None` before the first use, and after the connection broke.
-    pub connection: Option<StreamState>,
-    pub health: Health,
-    demoted_at: Option<Instant>,
-    /// Only a request that is sent after this time can make the stream healthy.
-    pub demoted_until: Instant,
-    /// When the stream first got a queued request after its last demotion.
-    pub serving_since: Option<Instant>,
+    pub phase: Phase,
+    pub state: StreamState,
+    pub opened_at: Instant,
     pub probed_at: Instant,
-    pub receipt_at: Option<Instant>,
-    /// When the newest request was sent that has a receipt from this stream.
-    pub proven_sent_at: Option<Instant>,
-    pub overloaded_at: Option<Instant>,
+    pub receipt_at: Instant,
+    /// When the stream was last demoted, or began to fail.
+    pub failed_at: Instant,
     /// The last failure and its node, unless a receipt followed it.
     pub failure: Option<(NodeIndex, NodeFailure)>,
-}
-
-fn is_within(time: Option<Instant>, interval: Duration, now: Instant) -> bool {
-    time.is_some_and(|time| now < time + interval)
-}
-
-impl Stream {
-    pub fn get_round_trip(&self) -> Duration {
-        (self.connection.as_ref()).map_or(self.max_round_trip, |state| state.round_trip)
-    }
-
-    /// Returns the time from which the oldest unanswered request is late.
-    pub fn get_timeout(&self) -> Option<Instant> {
-        Some(self.connection.as_ref()?.get_first_timeout()?.0)
-    }
-
-    pub fn is_draining(&self) -> bool {
-        (self.connection.as_ref()).is_some_and(|state| state.is_draining)
-    }
-
-    /// Whether the node's last answer was a receipt.
-    pub fn is_committing(&self) -> bool {
-        self.receipt_at.is_some() && self.failure.is_none()
-    }
-
-    pub fn has_recent_fault(&self, now: Instant) -> bool {
-        is_within(self.demoted_at, HISTORY_INTERVAL, now)
-    }
-
-    pub fn is_overloaded(&self, now: Instant) -> bool {
-        is_within(self.overloaded_at, PROMISED_LATENCY, now)
-    }
-
-    /// Whether receipts for the unanswered requests are no longer expected.
-    pub fn is_losing_requests(&self, now: Instant) -> bool {
-        (self.health == Health::Failed && !self.is_draining())
-            || (self.connection.as_ref()).is_some_and(|state| state.has_lost_request(now))
-    }
-
-    /// A request that `is_retry` was refused as overloaded. Those go one at a time to a node that may
-    /// be overloaded too.
-    pub fn may_send(&self, operator: Author, is_retry: bool, now: Instant) -> bool {
-        self.health != Health::Failed
-            && self.connection.as_ref().is_none_or(|state| {
-                state.has_credit(operator, now)
-                    && (!is_retry || self.is_committing() || state.get_operator_cost(operator) == 0)
-            })
-    }
-
-    pub fn connect(&mut self, now: Instant) {
-        self.connection = Some(StreamState::new(self.max_round_trip, now));
-    }
-}
-
-struct Region {
-    /// The nodes without a stream. The initial order is random, which spreads clients evenly.
-    unused_nodes: VecDeque<NodeIndex>,
-    connected_at: Option<Instant>,
 }
 
 pub struct StreamSet {
     pub connector: Connector,
     pub streams: Vec<Stream>,
-    regions: Vec<Region>,
-    /// The region of each stream that the set can have.
-    stream_regions: Vec<RegionIndex>,
+    /// Its peers are the streams, and its times are relative to `started_at`.
+    pub selector: PeerSelector,
+    pub started_at: Instant,
+    /// The nodes without a stream. The initial order is random, which spreads clients evenly.
+    unused_nodes: VecDeque<NodeIndex>,
     next_connect_at: Instant,
-    next_replacement_at: Instant,
+    /// The best stream has been demoted, and no stream has committed a later request.
+    pub is_searching: bool,
     rng: SmallRng,
 }
 
 impl StreamSet {
     pub fn new(connector: Connector, rng: &mut impl Rng, now: Instant) -> Self {
-        let (cluster, home) = (connector.get_cluster(), connector.get_region());
-        let (mut regions, mut order) = (Vec::new(), Vec::new());
-        for region in 0..cluster.get_region_count() {
-            let nodes = cluster.get_region_nodes(region) & connector.get_nodes();
-            let (mut nodes, position): (Vec<_>, u32) = (nodes.iter().collect(), rng.random());
-            nodes.shuffle(rng);
-            order.extend((0..nodes.len()).map(|index| {
-                let round = index.saturating_sub(usize::from(region == home));
-                (round, region != home, position, region)
-            }));
-            regions.push(Region {
-                unused_nodes: nodes.into(),
-                connected_at: None,
-            });
-        }
-        order.sort_unstable();
-        let mut stream_regions: Vec<_> = order.into_iter().map(|(.., region)| region).collect();
-        // Once every region has a stream, further ones add credit, which is fastest at home.
-        if let Some(extra) = stream_regions.get_mut(BASE_STREAM_COUNT.max(regions.len() + 1)..) {
-            extra.sort_by_key(|&region| region != home);
-        }
         let mut set = Self {
             connector,
             streams: Vec::new(),
-            regions,
-            stream_regions,
+            selector: PeerSelector::new([Duration::ZERO], HEDGE_TIMEOUT),
+            started_at: now,
+            unused_nodes: VecDeque::new(),
             next_connect_at: now + CONNECT_INTERVAL,
-            next_replacement_at: now,
+            is_searching: false,
             rng: SmallRng::from_rng(rng),
         };
-        set.add_streams(BASE_STREAM_COUNT, now);
+        set.assign_nodes(&[], now);
         set
     }
 
-    /// Grows the set to `stream_count`, if there are so many nodes. A stream connects at its first use.
-    pub fn add_streams(&mut self, stream_count: usize, now: Instant) {
-        while self.streams.len() < stream_count
-            && let Some(&region) = self.stream_regions.get(self.streams.len())
-            && let Some(node) = self.regions[region].unused_nodes.pop_front()
-        {
-            self.streams.push(Stream {
-                node,
-                region,
-                max_round_trip: 2 * DELTA * u32::from(region != self.connector.get_region()),
-                connection: None,
-                health: Health::Healthy,
-                demoted_at: None,
-                demoted_until: now,
-                serving_since: None,
-                probed_at: now,
-                receipt_at: None,
-                proven_sent_at: None,
-                overloaded_at: None,
-                failure: None,
+    /// Gives each stream a node of the connector's epoch: that in `kept_nodes`, or else a new one.
+    pub fn assign_nodes(&mut self, kept_nodes: &[Option<NodeIndex>], now: Instant) {
+        let all_nodes = self.connector.get_nodes();
+        let stream_count = all_nodes.len().min(MAX_CONNECTION_COUNT);
+        let mut used_nodes = Vec::from_iter(kept_nodes.iter().flatten().copied());
+        self.unused_nodes = (all_nodes.iter().filter(|node| !used_nodes.contains(node))).collect();
+        self.unused_nodes.make_contiguous().shuffle(&mut self.rng);
+        let has_same_count = self.streams.len() == stream_count;
+        self.streams.truncate(stream_count);
+        for index in 0..stream_count {
+            let node = kept_nodes.get(index).copied().flatten().unwrap_or_else(|| {
+                let node =
+                    take_next_node(&self.connector, index, &used_nodes, &mut self.unused_nodes);
+                used_nodes.push(node);
+                node
             });
+            match self.streams.get_mut(index) {
+                Some(stream) => stream.node = node,
+                None => self.streams.push(Stream {
+                    node,
+                    phase: Phase::Unused,
+                    state: StreamState::default(),
+                    opened_at: now,
+                    probed_at: now,
+                    receipt_at: now,
+                    failed_at: now,
+                    failure: None,
+                }),
+            }
+        }
+        if !has_same_count {
+            let estimate = |stream: &Stream| estimate_round_trip(&self.connector, stream.node);
+            self.selector = PeerSelector::new(self.streams.iter().map(estimate), HEDGE_TIMEOUT);
         }
     }
 
-    /// Gives every region a stream.
-    pub fn add_all_regions(&mut self, now: Instant) {
-        self.add_streams(self.regions.len() + 1, now);
+    pub fn get_region(&self, index: StreamIndex) -> RegionIndex {
+        (self.connector.get_cluster()).get_region(self.streams[index].node)
     }
 
-    /// Returns how many streams are probed and reconnected if the load needs `stream_count`. Only a
-    /// search uses the others again after their failure.
-    fn count_maintained_streams(&self, stream_count: usize) -> usize {
-        stream_count
-            .max(BASE_STREAM_COUNT)
-            .max(self.regions.len() + 1)
+    /// Returns the time from which the stream's oldest unanswered request is late.
+    pub fn get_timeout(&self, index: StreamIndex) -> Option<Instant> {
+        Some(self.streams[index].state.get_oldest_start()? + self.selector.get_hedge_timeout(index))
     }
 
-    /// Removes the last stream if it is idle, the set has more than `stream_count`, and one works.
-    pub fn pop_idle_stream(&mut self, stream_count: usize, now: Instant) -> Option<Stream> {
-        let is_extra =
-            self.streams.len() > stream_count.max(BASE_STREAM_COUNT) && !self.have_all_failed();
-        let stream = self.streams.pop_if(|stream| {
-            let used_at = (stream.connection.as_ref()).map(|state| state.used_at);
-            is_extra && !is_within(used_at.max(stream.demoted_at), HISTORY_INTERVAL, now)
-        })?;
-        (self.regions[stream.region].unused_nodes).push_back(stream.node);
-        Some(stream)
+    pub fn is_late(&self, index: StreamIndex, now: Instant) -> bool {
+        self.get_timeout(index).is_some_and(|time| now >= time)
     }
 
-    pub fn find_index(&self, node: NodeIndex) -> Option<usize> {
-        self.streams.iter().position(|stream| stream.node == node)
+    /// Whether the stream can take a request of `operator`. One that `is_retry` was refused as
+    /// overloaded. Those go one at a time to a node whose last answer was no receipt.
+    pub fn may_send(
+        &self,
+        index: StreamIndex,
+        operator: Author,
+        is_retry: bool,
+        now: Instant,
+    ) -> bool {
+        let stream = &self.streams[index];
+        let is_committing = stream.failure.is_none() && stream.receipt_at > stream.opened_at;
+        stream.phase != Phase::Closed
+            && stream.state.has_credit(operator, now)
+            && (!is_retry || is_committing || stream.state.get_operator_cost(operator) == 0)
     }
 
-    pub fn get_connection(&mut self, node: NodeIndex) -> Option<&mut StreamState> {
-        let index = self.find_index(node)?;
-        self.streams[index].connection.as_mut()
+    pub fn is_overloaded(&self, index: StreamIndex) -> bool {
+        (self.streams[index].failure.as_ref())
+            .is_some_and(|(_, failure)| failure.kind == FailureKind::Overloaded)
     }
 
-    pub fn collect_nodes(&self, is_included: impl Fn(&Stream) -> bool) -> NodeSet {
-        let streams = self.streams.iter().filter(|stream| is_included(stream));
-        streams.map(|stream| stream.node).collect()
+    pub fn is_holding(&self, tag: Tag) -> bool {
+        (self.streams.iter()).any(|stream| stream.state.attempts.contains_key(&tag))
     }
 
-    pub fn have_all_failed(&self) -> bool {
-        (self.streams.iter()).all(|stream| stream.health == Health::Failed)
-    }
-
-    /// Returns the indexes of the streams, the best first.
-    pub fn rank_streams(&self, now: Instant) -> Vec<usize> {
-        let mut indexes: Vec<_> = (0..self.streams.len()).collect();
-        indexes.sort_by_key(|&index| {
+    /// Returns the stream that the next request should probe, since it may be faster than the best.
+    pub fn select_challenger(&mut self, operator: Author, now: Instant) -> Option<StreamIndex> {
+        let is_eligible = |index: usize| {
             let stream = &self.streams[index];
-            let is_losing_requests = stream.is_losing_requests(now);
-            (stream.health, is_losing_requests, stream.get_round_trip())
-        });
-        indexes
-    }
-
-    /// Lowers the health of a stream to `health`.
-    ///
-    /// A faulty node could answer every probe in time and delay the other requests. So a stream that
-    /// fails again right after it was restored stays demoted, for as long as another one has no faults.
-    pub fn demote_stream(&mut self, index: usize, health: Health, now: Instant) {
-        if self.streams[index].health >= Health::Late {
-            self.streams[index].health = self.streams[index].health.max(health);
-            return;
-        }
-        let is_first = self.rank_streams(now)[0] == index;
-        let stream = &mut self.streams[index];
-        stream.health = health;
-        let region = stream.region;
-        let is_repeated = is_within(stream.serving_since.take(), PROMISED_LATENCY, now);
-        let is_repeated = stream.demoted_at.replace(now).is_some() && is_repeated;
-        stream.demoted_until = now + DEMOTION_INTERVAL * u32::from(is_repeated);
-        let has_alternative = self.streams.iter().any(|stream| {
-            stream.health < Health::Late
-                && stream.connection.is_some()
-                && !stream.has_recent_fault(now)
-        });
-        for stream in &mut self.streams {
-            if stream.region == region {
-                stream.health = stream.health.max(Health::Suspected);
-            } else if is_first {
-                stream.health = stream.health.max(Health::Unconfirmed);
-            }
-            if !has_alternative {
-                stream.demoted_until = stream.demoted_until.min(now);
-            }
-        }
-    }
-
-    /// Returns the unhealthy stream whose probe is due first. Nearer ones are probed more often, and
-    /// those with a healthy substitute less often.
-    pub fn select_probe_stream(&self, stream_count: usize, now: Instant) -> Option<usize> {
-        let get_due_time = |stream: &Stream| stream.probed_at + 10 * stream.get_round_trip();
-        let has_substitute = |stream: &Stream| {
-            self.streams.iter().any(|other| {
-                other.health == Health::Healthy && other.max_round_trip <= stream.max_round_trip
-            })
+            stream.phase == Phase::Open
+                && stream.state.attempts.is_empty()
+                && stream.state.has_credit(operator, now)
         };
-        let streams = self
-            .streams
-            .iter()
-            .take(self.count_maintained_streams(stream_count));
-        let candidates = streams.enumerate().filter(|(_, stream)| {
-            stream.health != Health::Healthy
-                && (now >= get_due_time(stream) + 2 * HEDGE_TIMEOUT || !has_substitute(stream))
-                && stream.connection.is_some()
-                && !stream.is_draining()
-                && now >= stream.demoted_until
-        });
-        // The home region gets at least every second probe.
-        let last_probed = self.streams.iter().max_by_key(|stream| stream.probed_at);
-        let is_remote = |stream: &Stream| !stream.max_round_trip.is_zero();
-        let due = candidates.min_by_key(|(_, stream)| {
-            (
-                last_probed.is_some_and(is_remote) && is_remote(stream),
-                get_due_time(stream),
-            )
-        });
-        due.map(|(index, _)| index)
+        (self.selector).select_probe(is_eligible, now - self.started_at)
     }
 
-    /// Connects one stream that is broken or is an unused base stream, if there is one. A broken
-    /// stream moves to another node of its region. Returns the node.
-    pub fn connect_next_stream(&mut self, stream_count: usize, now: Instant) -> Option<NodeIndex> {
-        // Random, so that the clients of a failed node do not reconnect together.
-        self.next_connect_at = now + CONNECT_INTERVAL.mul_f64(self.rng.random_range(0.75..1.25));
-        let have_all_failed = self.have_all_failed();
-        let maintained_count = self.count_maintained_streams(stream_count);
-        let candidates = self
-            .streams
-            .iter_mut()
-            .take(maintained_count)
-            .enumerate()
-            .filter(|(index, stream)| {
-                // The home region gets every second turn, unless its node has lied. Others are rarely
-                // tried while a stream works.
-                let has_lied = (stream.failure.as_ref())
-                    .is_some_and(|(_, failure)| failure.kind == FailureKind::InvalidResponse);
-                let is_urgent = have_all_failed || (stream.max_round_trip.is_zero() && !has_lied);
-                let interval = if is_urgent {
-                    CONNECT_INTERVAL * 4 / 3
-                } else {
-                    SUBMIT_TIMEOUT
-                };
-                stream.connection.is_none()
-                    && (*index < BASE_STREAM_COUNT || stream.health == Health::Failed)
-                    && !is_within(self.regions[stream.region].connected_at, interval, now)
-            });
-        let (_, stream) = candidates.min_by_key(|(_, stream)| {
-            (
-                stream.max_round_trip,
-                self.regions[stream.region].connected_at,
-            )
-        })?;
-        let region = &mut self.regions[stream.region];
-        region.connected_at = Some(now);
-        if stream.health == Health::Failed {
-            region.unused_nodes.push_back(stream.node);
-            stream.node = region.unused_nodes.pop_front()?;
+    /// Takes turns among the open streams that are not late. Nearer ones get more turns.
+    pub fn select_next_probed(
+        &mut self,
+        operator: Author,
+        now: Instant,
+        is_eligible: impl Fn(&Self, StreamIndex) -> bool,
+    ) -> Option<StreamIndex> {
+        let index = (0..self.streams.len())
+            .filter(|&index| self.streams[index].phase == Phase::Open && !self.is_late(index, now))
+            .filter(|&index| self.may_send(index, operator, false, now) && is_eligible(self, index))
+            .min_by_key(|&index| {
+                self.streams[index].probed_at + 10 * self.selector.get_round_trip(index)
+            })?;
+        self.streams[index].probed_at = now;
+        Some(index)
+    }
+
+    pub fn record_failure(&mut self, index: StreamIndex, failure: NodeFailure, now: Instant) {
+        let stream = &mut self.streams[index];
+        if !self.selector.is_failing(index) || stream.failed_at < stream.opened_at {
+            stream.failed_at = now;
         }
-        stream.connect(now);
-        Some(stream.node)
+        stream.failure = Some((stream.node, failure));
+        self.selector.record_failure(index);
     }
 
-    pub fn get_connect_deadline(&self) -> Instant {
-        self.next_connect_at
+    /// The stream has delayed requests. A region often fails as a whole, so its other streams are
+    /// demoted too.
+    pub fn record_delay(&mut self, index: StreamIndex, is_proven: bool, now: Instant) {
+        if !self.selector.is_failing(index) {
+            self.streams[index].failed_at = now;
+            self.is_searching |= self.selector.find_best(|_| true) == Some(index);
+            let is_neighbor =
+                |&other: &usize| other != index && self.get_region(other) == self.get_region(index);
+            let neighbors = Vec::from_iter((0..self.streams.len()).filter(is_neighbor));
+            (self.selector).record_delay(index, neighbors, is_proven, now - self.started_at);
+        }
     }
 
-    /// Once per `HISTORY_INTERVAL`, returns a node that has been demoted for so long and can be replaced.
-    pub fn select_replaced_node(&mut self, now: Instant) -> Option<NodeIndex> {
-        let candidates = self.streams.iter().filter(|stream| {
-            now >= self.next_replacement_at
-                && stream.health >= Health::Late
-                && !stream.has_recent_fault(now)
-                && stream.get_timeout().is_none()
-                && !self.regions[stream.region].unused_nodes.is_empty()
+    /// Ends an outage, which explains the failures of all streams.
+    pub fn clear_failures(&mut self, now: Instant) {
+        self.selector.reset_backoffs(now - self.started_at);
+        for (index, stream) in self.streams.iter().enumerate() {
+            if stream.phase == Phase::Open {
+                self.selector.clear_failure(index);
+            }
+        }
+    }
+
+    /// Returns the stream that connects next, and when: an unused or closed one, or one whose node
+    /// fails. In an outage that is the search for a node with a quorum.
+    pub fn find_next_connection(&self, now: Instant) -> Option<(Instant, StreamIndex)> {
+        let is_outage = self.selector.are_all_failing();
+        let delay = HISTORY_INTERVAL * u32::from(!is_outage);
+        let candidates = (self.streams.iter().enumerate()).filter_map(|(index, stream)| {
+            let is_remote = || u32::from(!self.selector.get_round_trip(index).is_zero());
+            let due_at = match stream.phase {
+                Phase::Unused => self.started_at,
+                Phase::Closed => stream.opened_at + delay * is_remote(),
+                Phase::Open
+                    if self.selector.is_failing(index)
+                        && stream.failed_at >= stream.opened_at
+                        && stream.state.attempts.is_empty() =>
+                {
+                    stream.failed_at + delay
+                }
+                _ => return None,
+            };
+            // The own region gets more turns.
+            let turn = stream.opened_at + PROMISED_LATENCY * is_remote();
+            let priority = (
+                stream.phase != Phase::Unused,
+                stream.phase == Phase::Open,
+                turn,
+            );
+            Some((due_at.max(self.next_connect_at).max(now), priority, index))
         });
-        let (_, node) = candidates
-            .filter_map(|stream| Some((stream.connection.as_ref()?.opened_at, stream.node)))
-            .filter(|&(opened_at, _)| now >= opened_at + HISTORY_INTERVAL)
-            .min()?;
-        self.next_replacement_at = now + HISTORY_INTERVAL;
-        Some(node)
+        candidates.min().map(|(due_at, _, index)| (due_at, index))
+    }
+
+    pub fn take_due_connection(&mut self, now: Instant) -> Option<StreamIndex> {
+        let (_, index) = (now >= self.next_connect_at)
+            .then(|| self.find_next_connection(now))?
+            .filter(|(due_at, _)| now >= *due_at)?;
+        // Random, so that the clients of a failed node do not reconnect together.
+        self.next_connect_at = now + CONNECT_INTERVAL + DELTA.mul_f64(self.rng.random());
+        Some(index)
+    }
+
+    /// Starts the handshakes of a stream. Unless it is unused, it moves to the next node.
+    pub fn connect_stream(&mut self, index: StreamIndex, now: Instant) -> NodeIndex {
+        if self.streams[index].phase != Phase::Unused {
+            let mut used_nodes = Vec::from_iter(self.streams.iter().map(|stream| stream.node));
+            self.unused_nodes.push_back(used_nodes.remove(index));
+            self.streams[index].node =
+                take_next_node(&self.connector, index, &used_nodes, &mut self.unused_nodes);
+        }
+        let stream = &mut self.streams[index];
+        (stream.phase, stream.opened_at) = (Phase::Connecting, now);
+        stream.state = StreamState::default();
+        let round_trip = estimate_round_trip(&self.connector, stream.node);
+        self.selector.set_round_trip(index, round_trip);
+        stream.node
     }
 
     /// Returns the failures that explain a request without a receipt. Unless the client `has_quorum`,
     /// they show overload only if no stream has failed otherwise, since faulty nodes may claim it.
     pub fn collect_failures(&self, has_quorum: bool) -> FailureTally {
-        let failures = self
-            .streams
-            .iter()
-            .filter_map(|stream| stream.failure.clone());
+        let failures = (self.streams.iter()).filter_map(|stream| stream.failure.clone());
         let (overloads, others): (Vec<_>, Vec<_>) =
             failures.partition(|(_, failure)| failure.kind == FailureKind::Overloaded);
         let is_overloaded = others.is_empty() || (has_quorum && !overloads.is_empty());

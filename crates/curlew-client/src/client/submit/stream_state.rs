@@ -1,184 +1,125 @@
-//! The unanswered requests, timers and flow control of one connection.
+//! The unanswered requests and the flow control of one connection.
 
-use std::collections::{BTreeSet, HashMap};
-use std::time::Duration;
+use std::collections::VecDeque;
 
 use curlew_types::{Author, WireRequest};
+use foldhash::HashMap;
 use tokio::time::Instant;
 
 use super::Tag;
-use super::timeouts::{HEDGE_TIMEOUT, OVERLOAD_PAUSE, SWEEP_INTERVAL, compute_size_delay};
+use super::timeouts::OVERLOAD_PAUSE;
 
 /// The credit before a node's first response: 100 requests of one update.
-pub const INITIAL_CREDIT: usize = 1100;
+const INITIAL_CREDIT: usize = 1100;
 
 /// One transmission of a request.
 pub struct Attempt {
     pub request: WireRequest,
     pub sent_at: Instant,
-    /// No node got the request earlier, so its latency is that of a whole commit.
+    /// Its timers start here, which allows for the handshakes and its size.
+    pub started_at: Instant,
+    /// No other node held the request, so its latency is that of a whole commit.
     pub is_first: bool,
+    /// The request no longer waits for this answer.
+    pub is_lost: bool,
     /// A proof has arrived, and is being verified.
     pub has_proof: bool,
     /// The request has been sent again without `deadline_unix_us`.
     pub is_repeated: bool,
 }
 
-impl Attempt {
-    fn compute_start(&self) -> Instant {
-        self.sent_at + compute_size_delay(&self.request)
-    }
+#[derive(Default)]
+struct Operator {
+    /// Of its unanswered requests.
+    cost: usize,
+    /// After the answer `overloaded`: the limit on `cost`, and the end of a pause.
+    window: Option<(usize, Instant)>,
 }
 
-/// An operator's limit after the answer `overloaded`.
-struct Window {
-    max_cost: usize,
-    paused_until: Instant,
-}
-
+#[derive(Default)]
 pub struct StreamState {
-    attempts: HashMap<Tag, Attempt>,
-    /// The keys of `attempts`, by the start of their timers.
-    timers: BTreeSet<(Instant, Tag)>,
-    operator_costs: HashMap<Author, usize>,
-    windows: HashMap<Author, Window>,
-    /// Another node has committed a request from the first time. So this node must answer all
+    pub attempts: HashMap<Tag, Attempt>,
+    /// The `sent_at` and tag of each attempt, in that order. Only the first is surely unanswered.
+    send_order: VecDeque<(Instant, Tag)>,
+    operators: HashMap<Author, Operator>,
+    /// A request from the first time has committed on another stream. So this node must answer all
     /// attempts up to that one by the second time.
     loss_timer: Option<(Instant, Instant)>,
-    /// No timer starts earlier: the end of the handshakes, or an estimate of it.
-    ready_at: Instant,
-    pub opened_at: Instant,
-    pub used_at: Instant,
-    pub round_trip: Duration,
-    pub credit: usize,
+    pub credit: Option<usize>,
     pub is_draining: bool,
 }
 
 impl StreamState {
-    pub fn new(max_round_trip: Duration, now: Instant) -> Self {
-        Self {
-            attempts: HashMap::new(),
-            timers: BTreeSet::new(),
-            operator_costs: HashMap::new(),
-            windows: HashMap::new(),
-            loss_timer: None,
-            ready_at: now + 2 * max_round_trip,
-            opened_at: now,
-            used_at: now,
-            round_trip: max_round_trip,
-            credit: INITIAL_CREDIT,
-            is_draining: false,
-        }
-    }
-
-    /// The handshakes take two round trips.
-    pub fn record_connection(&mut self, now: Instant) {
-        self.round_trip = self.round_trip.min((now - self.opened_at) / 2);
-        self.ready_at = now;
-    }
-
     pub fn get_operator_cost(&self, operator: Author) -> usize {
-        self.operator_costs.get(&operator).copied().unwrap_or(0)
+        self.operators.get(&operator).map_or(0, |state| state.cost)
     }
 
     pub fn has_credit(&self, operator: Author, now: Instant) -> bool {
-        let cost = self.get_operator_cost(operator);
-        cost < self.credit.max(1)
-            && (self.windows.get(&operator))
-                .is_none_or(|window| now >= window.paused_until && cost < window.max_cost)
+        !self.is_draining
+            && self.operators.get(&operator).is_none_or(|state| {
+                state.cost < self.credit.unwrap_or(INITIAL_CREDIT).max(1)
+                    && (state.window).is_none_or(|(limit, end)| state.cost < limit && now >= end)
+            })
     }
 
-    /// Limits `operator` to its cost in flight.
+    /// Limits `operator` to its cost in flight, or pauses it if that is 0.
     pub fn shrink_window(&mut self, operator: Author, now: Instant) {
-        let cost = self.get_operator_cost(operator);
-        let window = Window {
-            max_cost: cost.max(1),
-            paused_until: now + OVERLOAD_PAUSE * u32::from(cost == 0),
-        };
-        self.windows.insert(operator, window);
+        let state = self.operators.entry(operator).or_default();
+        let pause = OVERLOAD_PAUSE * u32::from(state.cost == 0);
+        state.window = Some((state.cost.max(1), now + pause));
     }
 
-    /// A window doubles per round trip. While receipts are late it grows by a quarter, since the node
-    /// refuses most of what exceeds it.
-    pub fn grow_window(&mut self, committed: &WireRequest, is_late: bool) {
-        if let Some(window) = self.windows.get_mut(&committed.get_author()) {
-            let cost = committed.get_cost() / if is_late { 4 } else { 1 };
-            window.max_cost = window.max_cost.saturating_add(cost);
+    /// A window doubles per round trip, and ends after `OVERLOAD_PAUSE` without a refusal. While
+    /// receipts are late it grows by a quarter, since the node refuses most of what exceeds it.
+    pub fn grow_window(&mut self, committed: &WireRequest, is_late: bool, now: Instant) {
+        let window = &mut self
+            .operators
+            .entry(committed.get_author())
+            .or_default()
+            .window;
+        window.take_if(|(_, end)| !is_late && now >= *end + OVERLOAD_PAUSE);
+        if let Some((limit, _)) = window {
+            *limit += committed.get_cost() / if is_late { 4 } else { 1 };
         }
     }
 
     pub fn insert_attempt(&mut self, tag: Tag, attempt: Attempt) {
-        *self
-            .operator_costs
-            .entry(attempt.request.get_author())
-            .or_default() += attempt.request.get_cost();
-        self.used_at = attempt.sent_at;
-        self.timers.insert((attempt.compute_start(), tag));
+        let request = &attempt.request;
+        self.operators.entry(request.get_author()).or_default().cost += request.get_cost();
+        self.send_order.push_back((attempt.sent_at, tag));
         self.attempts.insert(tag, attempt);
     }
 
     pub fn remove_attempt(&mut self, tag: Tag) -> Option<Attempt> {
         let attempt = self.attempts.remove(&tag)?;
-        self.timers.remove(&(attempt.compute_start(), tag));
-        *self.operator_costs.get_mut(&attempt.request.get_author())? -= attempt.request.get_cost();
-        let oldest = self.timers.first();
-        (self.loss_timer).take_if(|(sent_at, _)| oldest.is_none_or(|(start, _)| start > sent_at));
+        self.operators.get_mut(&attempt.request.get_author())?.cost -= attempt.request.get_cost();
+        let is_answered = |(sent_at, tag): &mut (Instant, Tag)| {
+            (self.attempts.get(tag)).is_none_or(|attempt| attempt.sent_at != *sent_at)
+        };
+        while self.send_order.pop_front_if(is_answered).is_some() {}
+        let oldest = self.send_order.front();
+        (self.loss_timer).take_if(|(until, _)| oldest.is_none_or(|(sent_at, _)| sent_at > until));
         Some(attempt)
     }
 
-    /// Returns the request for the first proof with `tag`, so a node cannot cause further verifications.
-    pub fn accept_proof(&mut self, tag: Tag) -> Option<WireRequest> {
-        let attempt = self.attempts.get_mut(&tag)?;
-        (!std::mem::replace(&mut attempt.has_proof, true)).then(|| attempt.request.clone())
-    }
-
-    /// Returns the request only once per attempt, so a node cannot cause further transmissions.
-    pub fn repeat_attempt(&mut self, tag: Tag) -> Option<WireRequest> {
-        let attempt = self.attempts.get_mut(&tag)?;
-        (!std::mem::replace(&mut attempt.is_repeated, true)).then(|| attempt.request.clone())
-    }
-
+    /// Returns the tags of the attempts, the oldest first. A tag may be repeated or answered.
     pub fn list_tags(&self) -> Vec<Tag> {
-        self.timers.iter().map(|&(_, tag)| tag).collect()
+        self.send_order.iter().map(|&(_, tag)| tag).collect()
     }
 
-    fn add_timeout(&self, start: Instant) -> Instant {
-        start.max(self.ready_at) + HEDGE_TIMEOUT + self.round_trip
+    /// Returns the start of the oldest attempt's timers.
+    pub fn get_oldest_start(&self) -> Option<Instant> {
+        Some(self.attempts[&self.send_order.front()?.1].started_at)
     }
 
-    /// Returns the time from which `attempt` is late.
-    pub fn compute_timeout(&self, attempt: &Attempt) -> Instant {
-        self.add_timeout(attempt.compute_start())
-    }
-
-    /// Returns the attempt that is late first, and that time.
-    pub fn get_first_timeout(&self) -> Option<(Instant, Tag)> {
-        (self.timers.first()).map(|&(start, tag)| (self.add_timeout(start), tag))
-    }
-
-    /// Records that another node has committed the request of `attempt`, whose first transmission was
-    /// at `first_sent_at`. This node must then answer what it got earlier.
-    pub fn start_loss_timer(
-        &mut self,
-        tag: Tag,
-        attempt: &Attempt,
-        first_sent_at: Option<Instant>,
-        now: Instant,
-    ) {
-        let own = (self.attempts.get(&tag)).filter(|own| own.sent_at <= attempt.sent_at);
-        if let Some(sent_at) = own.map(Attempt::compute_start).or(first_sent_at)
-            && self
-                .timers
-                .first()
-                .is_some_and(|(start, _)| *start <= sent_at)
-        {
-            (self.loss_timer).get_or_insert((sent_at, now + self.round_trip + SWEEP_INTERVAL));
+    /// Expects the answers to all attempts up to `sent_until` by `due_at`.
+    pub fn start_loss_timer(&mut self, sent_until: Instant, due_at: Instant) {
+        if (self.send_order.front()).is_some_and(|(sent_at, _)| *sent_at <= sent_until) {
+            self.loss_timer.get_or_insert((sent_until, due_at));
         }
     }
 
-    /// Whether a request is late here although the cluster is not stalled.
-    pub fn has_lost_request(&self, now: Instant) -> bool {
-        self.loss_timer.is_some_and(|(_, due_at)| now >= due_at)
-            && (self.get_first_timeout()).is_some_and(|(time, _)| now >= time)
+    pub fn take_expired_loss_timer(&mut self, now: Instant) -> bool {
+        (self.loss_timer.take_if(|(_, due_at)| now >= *due_at)).is_some()
     }
 }

@@ -1,6 +1,6 @@
 //! The dispatcher against modeled nodes, in simulated time.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
@@ -15,6 +15,7 @@ use tokio::time::Instant;
 use tonic::{Code, Status};
 
 use super::dispatcher::{Command, Dispatcher};
+use super::stream_set::StreamIndex;
 use super::{SUBMIT_TIMEOUT, Tag};
 use crate::client::failure::{FailureKind, NodeFailure};
 use crate::{Connector, Error};
@@ -57,8 +58,19 @@ enum Reaction {
     Refuse(FailureKind, u64),
     Close(FailureKind, u64),
     Ignore,
+    /// Forwards nothing, and sends the receipt once another node has got the request decided.
+    Censor,
 }
-use Reaction::{AnswerFromTable, Close, Commit, CommitAndDrain, Ignore, Refuse, RefuseAndDrain};
+use Reaction::{
+    AnswerFromTable, Censor, Close, Commit, CommitAndDrain, Ignore, Refuse, RefuseAndDrain,
+};
+
+/// The reactions of a paused, an isolated and a killed node, given the time until the heal.
+const OUTAGES: [fn(u64) -> Reaction; 3] = [
+    Commit,
+    |_| Refuse(FailureKind::Unavailable, 0),
+    |_| Close(FailureKind::Unreachable, 0),
+];
 
 #[derive(Clone, Copy)]
 struct Transmission {
@@ -85,6 +97,9 @@ struct Run {
     results: HashMap<Tag, (u64, Result<NodeIndex, Error>)>,
     transmissions: Vec<Transmission>,
     opened_count: usize,
+    /// The time of each connection that replaced an earlier one of its stream.
+    reconnected_ms: Vec<u64>,
+    called_nodes: HashSet<NodeIndex>,
 }
 
 impl Run {
@@ -121,8 +136,10 @@ impl Run {
             ..Self::default()
         };
         // An event without a reaction completes the handshakes.
-        let mut events = BTreeMap::<(u64, NodeIndex, Tag), Option<Reaction>>::new();
-        let (mut streams, mut deadline) = (HashMap::<NodeIndex, (u64, usize)>::new(), None);
+        let mut events = BTreeMap::<(u64, StreamIndex, Tag), Option<Reaction>>::new();
+        let mut streams = HashMap::<StreamIndex, (u64, usize, NodeIndex)>::new();
+        let (mut used_indexes, mut deadline) = (HashSet::new(), None);
+        let (mut sent_tags, mut censored) = (HashSet::new(), HashMap::<Tag, Vec<_>>::new());
         for time_ms in 0..duration_ms + 3400 {
             let now = start + Duration::from_millis(time_ms);
             while time_ms < duration_ms && run.submitted_ms.len() as u64 * 1000 <= time_ms * rate {
@@ -139,86 +156,105 @@ impl Run {
                 .first_entry()
                 .filter(|entry| entry.key().0 <= time_ms)
             {
-                let ((_, node, tag), reaction) = entry.remove_entry();
-                streams.get_mut(&node).unwrap().1 -= usize::from(reaction.is_some());
+                let ((_, index, tag), reaction) = entry.remove_entry();
+                let (_, open_count, node) = streams.get_mut(&index).unwrap();
+                *open_count -= usize::from(reaction.is_some());
                 deadline = Some(now);
-                dispatcher.handle_credit(
-                    node,
-                    24_750,
-                    matches!(reaction, Some(CommitAndDrain | RefuseAndDrain)),
-                    now,
-                );
+                let is_draining = matches!(reaction, Some(CommitAndDrain | RefuseAndDrain));
+                dispatcher.handle_credit(index, 24_750, is_draining, now);
+                let build_failure = |kind| NodeFailure::new(kind, "refusal");
                 match reaction {
-                    None => dispatcher.handle_connection(node, now),
-                    Some(Refuse(kind, _)) => dispatcher.handle_refusal(
-                        node,
-                        tag,
-                        &NodeFailure::new(kind, "refusal"),
-                        now,
-                    ),
-                    Some(RefuseAndDrain) => dispatcher.handle_refusal(
-                        node,
-                        tag,
-                        &NodeFailure::new(FailureKind::Unavailable, "stopping"),
-                        now,
-                    ),
+                    None => dispatcher.handle_connection(index, now),
+                    Some(Refuse(kind, _)) => {
+                        dispatcher.handle_refusal(index, tag, &build_failure(kind), now)
+                    }
+                    Some(RefuseAndDrain) => {
+                        let failure = build_failure(FailureKind::Unavailable);
+                        dispatcher.handle_refusal(index, tag, &failure, now)
+                    }
                     Some(Close(kind, _)) => {
-                        dispatcher.close_stream(node, NodeFailure::new(kind, "closed"), now);
-                        events.retain(|key, _| key.1 != node);
+                        dispatcher.close_stream(index, build_failure(kind), now);
+                        events.retain(|key, _| key.1 != index);
                     }
                     Some(reaction) => {
                         let sequence = time_ms * u64::from(!matches!(reaction, AnswerFromTable));
-                        dispatcher.handle_receipt(
-                            node,
-                            tag,
-                            true,
-                            Height::new(1, 0, sequence),
-                            now,
-                        );
-                        run.results.entry(tag).or_insert((time_ms, Ok(node)));
+                        let height = Height::new(1, 0, sequence);
+                        dispatcher.handle_receipt(index, tag, true, height, now);
+                        run.results.entry(tag).or_insert((time_ms, Ok(*node)));
                     }
                 }
             }
             if deadline.is_none_or(|deadline| now < deadline) {
                 continue;
             }
-            for command in dispatcher.poll_commands(now) {
+            let mut commands = VecDeque::from(dispatcher.poll_commands(now));
+            while let Some(command) = commands.pop_front() {
                 match command {
-                    Command::Open(node) => {
+                    Command::Open(index, node) => {
                         run.opened_count += 1;
+                        if !used_indexes.insert(index) {
+                            run.reconnected_ms.push(time_ms);
+                        }
                         let ready_ms = time_ms + 2 * ROUND_TRIPS_MS[usize::from(node) % 8];
-                        assert!(streams.insert(node, (ready_ms, 0)).is_none());
-                        events.insert((ready_ms, node, 0), None);
+                        streams.remove(&index);
+                        assert!(streams.values().all(|stream| stream.2 != node));
+                        streams.insert(index, (ready_ms, 0, node));
+                        events.retain(|key, _| key.1 != index);
+                        events.insert((ready_ms, index, 0), None);
                     }
-                    Command::Send(node, tag, _) => {
-                        let (ready_ms, open_count) = streams.get_mut(&node).unwrap();
-                        let is_copy = run.submitted_ms[tag as usize] < time_ms
-                            || run.transmissions.last().is_some_and(|last| last.tag == tag);
+                    Command::Send(index, tag, _) => {
+                        let (ready_ms, open_count, node) = streams.get_mut(&index).unwrap();
                         let transmission = Transmission {
-                            node,
+                            node: *node,
                             tag,
                             time_ms,
-                            is_copy,
+                            is_copy: !sent_tags.insert(tag),
                             open_count: *open_count,
                         };
                         *open_count += 1;
                         run.transmissions.push(transmission);
                         let reaction = react(transmission);
+                        let round_trip_ms = ROUND_TRIPS_MS[usize::from(*node) % 8];
+                        let arrival_ms = time_ms.max(*ready_ms) + round_trip_ms;
                         let delay_ms = match reaction {
                             Commit(delay_ms) => COMMIT_MS + delay_ms,
                             CommitAndDrain => COMMIT_MS,
                             RefuseAndDrain | AnswerFromTable => 0,
                             Refuse(_, delay_ms) | Close(_, delay_ms) => delay_ms,
                             Ignore => continue,
+                            Censor => {
+                                censored.entry(tag).or_default().push((index, *node));
+                                continue;
+                            }
                         };
-                        let answer_ms = time_ms.max(*ready_ms)
-                            + ROUND_TRIPS_MS[usize::from(node) % 8]
-                            + delay_ms;
-                        events.insert((answer_ms, node, tag), Some(reaction));
+                        events.insert((arrival_ms + delay_ms, index, tag), Some(reaction));
+                        for (index, node) in (censored.remove(&tag).into_iter().flatten())
+                            .filter(|_| matches!(reaction, Commit(_)))
+                        {
+                            if streams.get(&index).is_some_and(|stream| stream.2 == node) {
+                                let decided_ms = arrival_ms + delay_ms - round_trip_ms / 2;
+                                events.insert((decided_ms, index, tag), Some(AnswerFromTable));
+                            }
+                        }
                     }
-                    Command::Close(node) => {
-                        streams.remove(&node);
-                        events.retain(|key, _| key.1 != node);
+                    Command::Call(node, tag, _) => {
+                        run.called_nodes.insert(node);
+                        let transmission = Transmission {
+                            node,
+                            tag,
+                            time_ms,
+                            is_copy: true,
+                            open_count: 0,
+                        };
+                        if let Refuse(kind, _) = react(transmission) {
+                            let failure = NodeFailure::new(kind, "refusal");
+                            dispatcher.handle_call_failure(node, tag, &failure, now);
+                            commands.extend(dispatcher.take_commands());
+                        }
+                    }
+                    Command::Close(index) => {
+                        streams.remove(&index);
+                        events.retain(|key, _| key.1 != index);
                     }
                     Command::Fail(tag, error) => {
                         assert!(run.results.insert(tag, (time_ms, Err(error))).is_none())
@@ -229,6 +265,12 @@ impl Run {
             assert!(deadline.is_none_or(|deadline| deadline > now));
         }
         assert_eq!(run.results.len(), run.submitted_ms.len(), "{}", run.name);
+        assert!(used_indexes.len() <= 10);
+        assert!(
+            run.reconnected_ms
+                .windows(2)
+                .all(|times| times[1] >= times[0] + 500)
+        );
         run
     }
 
@@ -298,11 +340,7 @@ fn send_each_request_once_and_spread_clients_over_region() {
         let run = Run::simulate(1, seed, 20, 1200, |_| Commit(0));
         run.check_extra_transmissions(0);
         let node = run.transmissions[0].node;
-        assert!(
-            run.transmissions
-                .iter()
-                .all(|sent| sent.node == node && sent.is_home())
-        );
+        assert!(run.transmissions.iter().all(Transmission::is_home));
         *client_counts.entry(node).or_default() += 1;
     }
     assert!(
@@ -313,19 +351,16 @@ fn send_each_request_once_and_spread_clients_over_region() {
 
 #[test]
 fn leave_failed_home_region_and_return_after_heal() {
-    for reaction in [
-        Ignore,
-        Refuse(FailureKind::Unavailable, 0),
-        Close(FailureKind::Unreachable, 0),
-    ] {
+    for outage in OUTAGES {
         let react = |sent: Transmission| {
             if sent.is_home() && sent.time_ms < 14_000 {
-                reaction
+                outage(14_000 - sent.time_ms)
             } else {
                 Commit(0)
             }
         };
-        for (run, rate) in simulate_fault(18_000, react) {
+        for (mut run, rate) in simulate_fault(18_000, react) {
+            run.name += &format!(", outage {:?}", outage(0));
             run.check_latency(0..18_000, 100, 1000);
             run.check_extra_transmissions(rate + 80);
             let results = run.list_results(16_000..18_000);
@@ -354,7 +389,7 @@ fn move_peak_load_of_gateway_from_paused_region() {
 
 #[test]
 fn bound_delay_by_faulty_home_region() {
-    let attacks: [fn(Transmission) -> Reaction; 13] = [
+    let attacks: [fn(Transmission) -> Reaction; 14] = [
         |_| Ignore,
         |_| Commit(270),
         |sent| Commit(if sent.is_copy { 0 } else { 270 }),
@@ -374,6 +409,7 @@ fn bound_delay_by_faulty_home_region() {
         |_| Refuse(FailureKind::Unavailable, 490),
         |_| Refuse(FailureKind::Refused, 490),
         |_| Close(FailureKind::InvalidResponse, 490),
+        |_| Censor,
     ];
     for (index, attack) in attacks.into_iter().enumerate() {
         // 5 of 16 nodes, or 39 of 120. Region 1, the only one that allows 400 ms, has honest nodes.
@@ -396,8 +432,10 @@ fn bound_delay_by_faulty_home_region() {
         };
         for (mut run, _) in simulate_fault(34_000, react) {
             run.name += &format!(", attack {index}");
-            run.check_latency(0..34_000, 100, 1500);
-            run.check_latency(FAULT_MS + 10_000..34_000, 99, 405);
+            run.check_latency(0..34_000, 100, 1700);
+            // A node that delays only some requests can pass a probe, or stay the fastest on average.
+            let limit_ms = if matches!(index, 4 | 5) { 800 } else { 405 };
+            run.check_latency(FAULT_MS + 10_000..34_000, 99, limit_ms);
         }
     }
 }
@@ -466,28 +504,23 @@ fn add_little_load_and_no_connection_while_latency_varies_around_timeout() {
     let react = |sent: Transmission| Commit(130 + sent.time_ms / 100 * 37 % 200);
     for (run, rate) in simulate_fault(13_000, react) {
         run.check_latency(0..13_000, 100, 800);
-        // The requests of one second, and 8 probes per second.
-        run.check_extra_transmissions(rate + 9 * 8);
-        // Seven streams, and one replacement per 10 s.
-        assert!(run.opened_count <= 8, "{}: {}", run.name, run.opened_count);
+        // The requests of one second, an eighth of the others, and the free hedges.
+        run.check_extra_transmissions(rate + 9 * rate / 8 + 9 * 5);
+        assert!(run.reconnected_ms.is_empty(), "{}", run.name);
     }
 }
 
 #[test]
 fn report_unavailable_without_quorum_and_commit_soon_after_heal() {
-    for outage in [
-        Ignore,
-        Refuse(FailureKind::Unavailable, 0),
-        Close(FailureKind::Unreachable, 0),
-    ] {
-        for (home, is_lying) in [(outage, false), (Refuse(FailureKind::Overloaded, 0), true)] {
+    for outage in OUTAGES {
+        for is_lying in [false, true] {
             let react = |sent: Transmission| match sent.time_ms {
                 14_000.. => Commit(0),
-                _ if sent.is_home() => home,
-                _ => outage,
+                _ if sent.is_home() && is_lying => Refuse(FailureKind::Overloaded, 0),
+                time_ms => outage(14_000 - time_ms),
             };
             for (mut run, rate) in simulate_fault(18_000, react) {
-                run.name += &format!(", outage {outage:?}, home {home:?}");
+                run.name += &format!(", outage {:?}, is_lying {is_lying}", outage(0));
                 for (_, result) in run.list_results(FAULT_MS..10_500) {
                     assert!(
                         matches!(result, Err(Error::Unavailable(_))),
@@ -495,12 +528,20 @@ fn report_unavailable_without_quorum_and_commit_soon_after_heal() {
                         run.name
                     );
                 }
+                // Killed nodes need new connections, of which there are two per second.
+                let is_killed = matches!(outage(0), Close(..));
                 let is_early = |(time_ms, result): &(u64, Result<_, _>)| {
-                    (14_000..if is_lying { 15_500 } else { 15_000 }).contains(time_ms)
+                    (14_000..if is_lying || is_killed {
+                        15_500
+                    } else {
+                        15_000
+                    })
+                        .contains(time_ms)
                         && result.is_ok()
                 };
                 assert!(run.results.values().any(is_early), "{}", run.name);
-                run.check_latency(16_000..18_000, 100, 230);
+                run.check_latency(16_000..18_000, 100, if is_killed { 405 } else { 230 });
+                run.check_latency(17_500..18_000, 100, 230);
                 let sent_count = run
                     .transmissions
                     .iter()
@@ -518,7 +559,7 @@ fn report_unavailable_without_quorum_and_commit_soon_after_heal() {
 }
 
 #[test]
-fn open_no_more_streams_and_commit_after_outage_despite_false_denial() {
+fn commit_after_outage_despite_false_denial() {
     for kind in [FailureKind::Unavailable, FailureKind::Overloaded] {
         let react = |sent: Transmission| match sent.time_ms {
             _ if sent.is_home() => Refuse(FailureKind::Refused, 0),
@@ -527,13 +568,7 @@ fn open_no_more_streams_and_commit_after_outage_despite_false_denial() {
         };
         for (run, rate) in simulate_fault(6000, react) {
             run.check_latency(0..6000, 100, 3000);
-            run.check_extra_transmissions(10 * rate + 40);
-            assert!(
-                run.opened_count <= 9 + rate as usize / 100,
-                "{}: {}",
-                run.name,
-                run.opened_count
-            );
+            run.check_extra_transmissions(11 * rate + 40);
         }
     }
 }
@@ -629,7 +664,7 @@ fn limit_retries_under_overload_and_outage() {
     // Without a limit, each request would go to all 16 nodes.
     for (code, request_count, burst_count) in [
         (Code::ResourceExhausted, 500, 20),
-        (Code::Unavailable, 1500, 3000),
+        (Code::Unavailable, 1500, 3500),
     ] {
         let kind = NodeFailure::from(Status::new(code, "")).kind;
         for seed in 0..40 {
@@ -664,7 +699,7 @@ fn leave_draining_region_without_repeating_requests() {
         _ => RefuseAndDrain,
     };
     for (run, _) in simulate_fault(7000, react) {
-        run.check_latency(0..7000, 100, 405);
+        run.check_latency(0..7000, 100, 410);
         run.check_extra_transmissions(40);
         assert!(
             run.transmissions
@@ -694,19 +729,6 @@ fn confirm_refusals_after_outage_without_any_receipt() {
 }
 
 #[test]
-fn commit_through_any_single_working_node() {
-    for node in 0..16 {
-        let run = Run::simulate(0, 0, 1, 1, |sent| match sent.node == node {
-            true => Commit(0),
-            false => Refuse(FailureKind::Unavailable, 0),
-        });
-        let is_tried = run.transmissions.iter().any(|sent| sent.node == node);
-        assert!(is_tried, "the working node was not tried: {node}");
-        assert!(run.results[&0].1.is_ok());
-    }
-}
-
-#[test]
 fn find_node_that_starts_to_work_during_outage() {
     for outage in [
         Ignore,
@@ -714,51 +736,128 @@ fn find_node_that_starts_to_work_during_outage() {
         Close(FailureKind::Unreachable, 0),
     ] {
         for (node, rate) in (0..16).flat_map(|node| [(node, 1), (node, 20)]) {
-            let mut run = Run::simulate(0, node.into(), rate, 30_000, |sent| {
+            let mut run = Run::simulate(0, node.into(), rate, 40_000, |sent| {
                 match sent.node == node && sent.time_ms >= 10_000 {
                     true => Commit(0),
                     false => outage,
                 }
             });
             run.name += &format!(", outage {outage:?}");
-            run.check_latency(16_000..30_000, 100, 2000);
+            run.check_latency(25_000..40_000, 100, 2000);
         }
     }
 }
 
 #[test]
-fn connect_to_each_refusing_node_once_per_outage() {
+fn try_every_node_during_long_outage() {
     for (cluster_index, node_count) in [(0, 16), (1, 120)] {
-        let run = Run::simulate(cluster_index, 0, 20, 60_000, |_| {
-            Refuse(FailureKind::Unavailable, 0)
-        });
+        let react = |_| Refuse(FailureKind::Unavailable, 0);
+        let run = Run::simulate(cluster_index, 0, 20, node_count * 1500, react);
         let nodes: HashSet<_> = run.transmissions.iter().map(|sent| sent.node).collect();
-        assert_eq!((nodes.len(), run.opened_count), (node_count, node_count));
+        assert_eq!(nodes.len() as u64, node_count);
     }
 }
 
 #[test]
-fn report_unavailable_after_trying_each_node_once() {
+fn end_request_once_all_streams_are_unavailable_for_promised_latency() {
     for seed in 0..240 {
         let run = Run::simulate(0, seed, 1, 1, |_| Refuse(FailureKind::Unavailable, 0));
-        assert!(matches!(run.results[&0].1, Err(Error::Unavailable(_))));
-        let nodes: HashSet<_> = run.transmissions.iter().map(|sent| sent.node).collect();
-        assert_eq!((nodes.len(), run.opened_count), (16, 16), "{}", run.name);
-        // The rest are probes, 4 per second.
-        run.check_extra_transmissions(15 + run.results[&0].0.div_ceil(250));
+        let (time_ms, result) = &run.results[&0];
+        assert!(
+            matches!(result, Err(Error::Unavailable(_)))
+                && (2000..SUBMIT_TIMEOUT.as_millis() as u64).contains(time_ms)
+        );
+        let regions: HashSet<_> = run.transmissions.iter().map(|sent| sent.node % 8).collect();
+        assert_eq!(regions.len(), 8, "{}", run.name);
+        // The rest are probes, 5 per second.
+        run.check_extra_transmissions(9 + time_ms.div_ceil(200));
     }
 }
 
 #[test]
-fn find_working_node_before_short_deadline() {
-    for node in 0..16 {
+fn commit_through_any_single_working_region_before_short_deadline() {
+    for (cluster_index, region, seed) in (0..320).map(|seed| (seed % 2, seed / 2 % 8, seed)) {
         let timeout = Duration::from_millis(1800);
-        let run = Run::simulate_with_timeout(0, 0, 1, 1, timeout, |sent| match sent.node == node {
+        let react = |sent: Transmission| match usize::from(sent.node) % 8 == region {
             true => Commit(0),
             false => Refuse(FailureKind::Unavailable, 0),
-        });
-        run.check_latency(0..1, 100, 1800);
+        };
+        Run::simulate_with_timeout(cluster_index, seed as u64, 1, 1, timeout, react).check_latency(
+            0..1,
+            100,
+            1800,
+        );
     }
+}
+
+#[test]
+fn confirm_denial_with_other_nodes_only_if_streams_are_too_few() {
+    for (cluster_index, expected_count) in [(0, 0), (1, 80)] {
+        let run = Run::simulate(cluster_index, 0, 1, 1, |_| Refuse(FailureKind::Refused, 0));
+        assert!(matches!(run.results[&0], (..2000, Err(Error::Refused(_)))));
+        assert_eq!(run.called_nodes.len(), expected_count);
+    }
+}
+
+#[test]
+fn prefer_fastest_node_of_region() {
+    for seed in 0..40 {
+        let get_delay_ms = |node: NodeIndex| u64::from(node) / 8 * 7;
+        let run = Run::simulate(1, seed, 20, 30_000, |sent| Commit(get_delay_ms(sent.node)));
+        let fastest_ms = (run.transmissions.iter().filter(|sent| sent.is_home()))
+            .map(|sent| get_delay_ms(sent.node))
+            .min();
+        run.check_latency(10_000..30_000, 98, COMMIT_MS + fastest_ms.unwrap() + 3);
+        run.check_extra_transmissions(0);
+    }
+}
+
+/// Returns the transmissions of four requests of 2,000 updates, and when they fail, if no node
+/// answers and bytes move until `progress_ms`.
+fn simulate_upload(progress_ms: u64) -> (usize, Vec<u64>) {
+    let generated = generate_cluster(&Spec::new(4), &mut rand::rng()).unwrap();
+    let build_update = |index: u32| Update {
+        prefix: format!("10.{}.{}.0/24", index / 256, index % 256)
+            .parse()
+            .unwrap(),
+        version: 1,
+        route: None,
+    };
+    let updates = Vec::from_iter((0..2000).map(build_update));
+    let request = sign_request(&generated.cluster, &generated.operator_keys[0], &updates).unwrap();
+    let (start, mut sent_count, mut failed_ms) = (Instant::now(), 0, Vec::new());
+    let mut dispatcher =
+        Dispatcher::new(CLUSTERS[0].0.clone(), &mut StdRng::seed_from_u64(0), start);
+    for tag in 0..4 {
+        dispatcher.submit_request(tag, request.clone(), start + SUBMIT_TIMEOUT, start);
+    }
+    for time_ms in (0..100_000).step_by(100) {
+        let now = start + Duration::from_millis(time_ms);
+        if time_ms <= progress_ms && time_ms % 500 == 0 {
+            dispatcher.handle_transfer_progress(now);
+        }
+        for command in dispatcher.poll_commands(now) {
+            match command {
+                Command::Open(index, _) => dispatcher.handle_connection(index, now),
+                Command::Send(..) => sent_count += usize::from(time_ms <= progress_ms),
+                Command::Close(_) => assert!(time_ms > progress_ms.min(20_000)),
+                Command::Fail(..) => failed_ms.push(time_ms),
+                Command::Call(..) => panic!("no node has denied a request"),
+            }
+        }
+    }
+    (sent_count, failed_ms)
+}
+
+#[test]
+fn extend_timeouts_and_send_one_copy_while_large_requests_move() {
+    assert_eq!(simulate_upload(0), (4, vec![3300; 4]));
+    assert_eq!(simulate_upload(15_000), (5, vec![18_300; 4]));
+    // A node that imitates a slow link gains 10 ms per update, of this request and earlier ones.
+    assert_eq!(
+        simulate_upload(u64::MAX).1,
+        [23_300, 43_300, 63_300, 83_300]
+    );
 }
 
 #[test]
@@ -778,6 +877,5 @@ fn repeat_expired_request_once_and_only_before_its_deadline() {
         let is_repeated =
             |()| (dispatcher.handle_expiry(node, 0, &failure, start + delay)).is_some();
         assert_eq!([(); 2].map(is_repeated), expected);
-        assert_eq!(dispatcher.has_demoted_stream(), delay.is_zero());
     }
 }

@@ -4,19 +4,14 @@ use std::time::Duration;
 
 use curlew_types::{DELTA, WireRequest};
 
-/// A request is late on a stream after this long, plus the stream's round trip.
+/// A request is late on a stream after at least this long, plus the stream's round trip.
 pub const HEDGE_TIMEOUT: Duration = DELTA.saturating_mul(4);
-/// Late and queued requests are handled together, once per this interval.
+/// Late and queued requests are handled together, at most once per this interval.
 pub const SWEEP_INTERVAL: Duration = DELTA.checked_div(2).unwrap();
-/// A client sends at most one probe per this interval.
-pub const PROBE_INTERVAL: Duration = SWEEP_INTERVAL.saturating_mul(5);
 /// An operator's pause on a stream whose node has admitted none of its requests.
-pub const OVERLOAD_PAUSE: Duration = DELTA.saturating_mul(6);
-/// Mean interval between the connections that no request waits for.
-pub const CONNECT_INTERVAL: Duration = DELTA.saturating_mul(3);
-/// A client's backlog yields while requests take longer. It is below the latency that a node's window
-/// aims for, so that window has capacity for new requests.
-pub const BACKLOG_LATENCY: Duration = DELTA.saturating_mul(5);
+pub const OVERLOAD_PAUSE: Duration = DELTA.saturating_mul(5);
+/// The shortest interval between two connections, apart from each stream's first one.
+pub const CONNECT_INTERVAL: Duration = DELTA.saturating_mul(5);
 /// The latency that the cluster promises.
 pub const PROMISED_LATENCY: Duration = DELTA.saturating_mul(20);
 /// Default limit on one submission: a node's own limit of 3 s, and a round trip.
@@ -24,10 +19,8 @@ pub const SUBMIT_TIMEOUT: Duration = DELTA.saturating_mul(33);
 /// Nodes admit a request for this long after its submission has timed out. It covers the offset of
 /// their clocks, and the transit of a request that was sent just before the timeout.
 pub const ADMISSION_GRACE: Duration = DELTA.saturating_mul(10);
-/// How long a stream's faults and use count. Also the interval between replacements of streams.
-pub const HISTORY_INTERVAL: Duration = DELTA.saturating_mul(100);
-/// How long a stream stays demoted if it alone is late twice in a row.
-pub const DEMOTION_INTERVAL: Duration = DELTA.saturating_mul(300);
+/// How long a submission keeps the streams connected, and a failing node keeps its stream.
+pub const HISTORY_INTERVAL: Duration = DELTA.saturating_mul(80);
 
 /// Returns the time that is added to each timeout of `request`: Δ per 1,000 updates.
 pub fn compute_size_delay(request: &WireRequest) -> Duration {

@@ -123,6 +123,9 @@ async def test_close_ends_reads_and_watches_and_awaits_writes(full_proxy):
                 pass
     with pytest.raises(RuntimeError, match="the client is closed"):
         await client.submit_change(prefix, None)
+    closing.cancel()
+    closing = asyncio.create_task(client.close())
+    await asyncio.wait([closing], timeout=0.1)
     assert not closing.done()
     full_proxy.request_hooks.clear()
     await closing
@@ -287,3 +290,27 @@ async def test_forked_child_holds_no_lock_and_no_watch(full_proxy, start_program
     await wait_until("the release of the lock", lambda: not is_locked(get_lock_path(config)))
     process.stdin.close()
     await read_output(process)
+
+
+async def test_child_continues_event_loop_of_parent_that_has_exited(full_proxy, start_program):
+    config, prefix, requests = full_proxy.config, next(PREFIXES), full_proxy.block_submissions()
+    source = """
+        loop = asyncio.new_event_loop()
+        write = loop.create_task(client.submit_changes({prefix: route}))
+        loop.run_until_complete(asyncio.sleep(0))
+        sys.stdin.readline()
+        if os.fork():
+            os._exit(0)
+        print(*loop.run_until_complete(asyncio.gather(write, return_exceptions=True)))
+        print(*loop.run_until_complete(client.submit_changes({prefix: None})).outcomes)
+        os._exit(0)
+    """
+    process = await start_program(config, prefix, source)
+    await wait_until("the submission", lambda: bool(requests))
+    process.stdin.write(b"\n")
+    assert await process.stdout.readline() == b"this call belongs to the parent process\n"
+    full_proxy.request_hooks.clear()
+    assert await read_output(process) == ["applied"]
+    assert not is_locked(get_lock_path(config))
+    async with Client(config, TIMEOUT_S) as client:
+        assert (await client.get_entries([prefix])).value[0].route is None

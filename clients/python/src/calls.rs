@@ -16,7 +16,6 @@ use tokio::sync::oneshot;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::lock;
-use crate::runtime::Owner;
 
 /// Builds a call's result or exception, with the interpreter lock.
 type ResultBuilder = Box<dyn FnOnce(Python<'_>) -> PyResult<Py<PyAny>> + Send>;
@@ -26,7 +25,6 @@ type ResultBuilder = Box<dyn FnOnce(Python<'_>) -> PyResult<Py<PyAny>> + Send>;
 pub struct CallQueue {
     finished: Arc<FinishedCalls>,
     call_count: AtomicU64,
-    owner: Owner,
 }
 
 /// `reader` holds one byte exactly while `ids` is not empty.
@@ -79,7 +77,6 @@ impl CallQueue {
                 writer,
             }),
             call_count: AtomicU64::new(0),
-            owner: Owner::get_current(),
         })
     }
 
@@ -91,10 +88,6 @@ impl CallQueue {
     /// Completes the future of each finished call. After an exception, such as `KeyboardInterrupt`,
     /// the descriptor stays readable for the remaining ones.
     fn wake_futures(&self, futures_by_id: &Bound<'_, PyDict>) -> PyResult<()> {
-        // A forked child that still runs its parent's loop must not take the parent's byte.
-        if !self.owner.is_current() {
-            return Ok(());
-        }
         let (py, finished_count) = (futures_by_id.py(), lock(&self.finished.ids).len());
         for id in (0..finished_count).map_while(|_| self.finished.pop_id()) {
             if let Some(future) = futures_by_id.get_item(id)?

@@ -30,8 +30,8 @@ const MAX_TIMEOUT: Duration = Duration::from_secs(1 << 30);
 /// bytes of its certificate.
 #[pyclass(frozen, module = "curlew._native")]
 pub struct Session {
-    /// `None` once the session is closed.
-    parts: Mutex<Option<Parts>>,
+    /// `None` once a call of `close` has ended.
+    parts: Arc<Mutex<Option<Parts>>>,
     chain: ClusterChain,
     labels: Arc<Labels>,
     closing: CancellationToken,
@@ -61,10 +61,10 @@ impl Session {
         let writes = config.operator_key_file.as_ref().map(open_writes);
         Ok(Self {
             chain: client.get_connector().get_chain().clone(),
-            parts: Mutex::new(Some(Parts {
+            parts: Arc::new(Mutex::new(Some(Parts {
                 writes: writes.transpose()?,
                 reads: Arc::new(Reads::new(client, timeout)),
-            })),
+            }))),
             labels: Arc::new(labels),
             closing: CancellationToken::new(),
             owner: Owner::get_current(),
@@ -86,12 +86,13 @@ impl Session {
     /// Ends the reads and watches. The call ends when each write has its result.
     fn close(&self, queue: &CallQueue) -> PyResult<Call> {
         self.closing.cancel();
-        let parts = lock(&self.parts).take();
-        let writes = parts.and_then(|parts| parts.writes);
-        let wait = async {
+        let parts = Arc::clone(&self.parts);
+        let writes = (lock(&parts).as_ref()).and_then(|parts| parts.writes.clone());
+        let wait = async move {
             if let Some(writes) = writes {
                 writes.close().await;
             }
+            lock(&parts).take();
         };
         Ok(queue.start_call(&select_worker()?, wait, |_, ()| Ok(())))
     }
@@ -283,7 +284,8 @@ impl Session {
 
 impl Session {
     fn get_parts(&self) -> PyResult<Parts> {
-        lock(&self.parts).clone().ok_or_else(build_closed_error)
+        let parts = lock(&self.parts).clone();
+        (parts.filter(|_| !self.closing.is_cancelled())).ok_or_else(build_closed_error)
     }
 
     fn get_writes(&self) -> PyResult<Arc<Writes>> {

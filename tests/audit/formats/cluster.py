@@ -151,20 +151,23 @@ class Cluster:
         for operator_id, public_key, scopes in operator_fields:
             policy = _read_policy(reader) if version >= EXTENDED_FORMAT_VERSION else ({}, None)
             operators[operator_id] = Operator(public_key, scopes, *policy)
-        starting_lease_clock_ms, max_origin_id, origins = 0, 0, {}
+        starting_lease_clock_ms, max_origin_id, origins, lagging_collection_epoch = 0, 0, {}, 0
         if version >= ORIGINS_FORMAT_VERSION:
             for operator_id, operator in operators.items():
                 may_drain = bool(reader.read_byte())
                 operators[operator_id] = replace(operator, may_drain_next_hops=may_drain)
             starting_lease_clock_ms, max_origin_id = map(reader.read_unsigned, (8, 2))
             origins = dict(reader.read_list(lambda: _read_origin(reader)))
+            lagging_collection_epoch = reader.read_unsigned(8)
         unhashed_size = reader.remaining_size
         if _encrypted_shares := reader.read_list(reader.read_sized_bytes):
             unhashed_size = reader.remaining_size
         cluster_hash = compute_hash(data[: len(data) - unhashed_size])
         signatures = dict(reader.read_list(lambda: (reader.read_bytes(32), reader.read_bytes(64))))
         if previous:
-            previous._check_successor(cluster_id, epoch, previous_hash, minimum_request_epoch)
+            previous._check_successor(
+                cluster_id, epoch, previous_hash, minimum_request_epoch, lagging_collection_epoch
+            )
             previous_signers = previous.administrator_keys, previous.administrator_threshold
             _verify_signatures(cluster_hash, signatures, *previous_signers)
         _verify_signatures(cluster_hash, signatures, keys, threshold)
@@ -191,13 +194,20 @@ class Cluster:
         )
 
     def _check_successor(
-        self, cluster_id: bytes, epoch: int, previous_hash: bytes | None, minimum_request_epoch: int
+        self,
+        cluster_id: bytes,
+        epoch: int,
+        previous_hash: bytes | None,
+        minimum_request_epoch: int,
+        lagging_collection_epoch: int,
     ) -> None:
+        is_lagging = lagging_collection_epoch == epoch
+        minimum_epochs = [epoch - 1] if is_lagging else [self.minimum_request_epoch, epoch]
         checks: list[tuple[str, object, list[object]]] = [
             ("cluster_id", cluster_id.hex(), [self.cluster_id.hex()]),
             ("epoch", epoch, [self.epoch + 1]),
             ("previous_hash", previous_hash and previous_hash.hex(), [self.cluster_hash.hex()]),
-            ("minimum_request_epoch", minimum_request_epoch, [self.minimum_request_epoch, epoch]),
+            ("minimum_request_epoch", minimum_request_epoch, [*minimum_epochs]),
         ]
         for name, value, expected in checks:
             if value not in expected:
@@ -302,6 +312,7 @@ def _encode_origin_fields(fields: dict[str, Any]) -> bytes:
         bytes(operator.get("may_drain_next_hops", False) for operator in fields["operators"])
         + struct.pack("<QH", *integers)
         + encode_list([_encode_origin(origin) for origin in fields.get("origins", [])])
+        + struct.pack("<Q", fields.get("lagging_collection_epoch", 0))
     )
 
 

@@ -5,6 +5,7 @@ import re
 from contextlib import suppress
 
 from curlew import _native
+from curlew._calls import fail_inherited_calls
 
 # The files whose locks make later commands wait for a writer (docs/command-line.md).
 QUEUE_LOCK_PATTERN = re.compile(r"/[0-9a-f]{64}(\.origin-\d+)?\.queued/[^/]+$")
@@ -27,3 +28,4 @@ def register_fork_handlers() -> None:
         after_in_child=_native.reset_threads,
     )
     os.register_at_fork(after_in_child=release_queue_locks)
+    os.register_at_fork(after_in_child=fail_inherited_calls)

@@ -15,7 +15,7 @@ so the acceptor and the validity rules did not change. A per-origin floor that c
 | Rule 3 | Stale and drained candidates go last | Drained, then stale, then without a next hop | A site in maintenance that still renews is more likely to forward than a dead one. |
 | A drained next hop | Avoided | Removed also from the backups, unless nothing else remains. A drained replacement is dropped. | A health check must not fail over to it. |
 | Late ticks | Carried like boot records | Broadcast once the oldest undecided one is 1.5 s old | With the boot record's 300 ms, ordinary wide-area latency would make all nodes broadcast twice a second. |
-| Renewals | One slot per origin | Their own author, with 20 a second per origin | Two writers can share an origin, and an import cannot use up their limit. |
+| Renewals | One slot per origin | Their own author, with 20 a second per origin, and their own share of an ingress's window | Two writers can share an origin, and an import cannot use up their limit. |
 | `lease_s` | Default 10 | At least 3, or 0 for none | The clock advances in steps of 0.5 s, and may lead by 1 s. |
 | The selected table | Unspecified | Computed when it is read | A second table would double a relay's memory, and a drain would rewrite it. |
 | `origin renew` | One command | Once, or with `--repeat`. `route stream` does not renew. | A pipe that is still open does not show that its site forwards. |
@@ -43,4 +43,3 @@ The gateway's importer for an origin is new code, under half the size of the old
 
 - The candidates of a removed origin are never collected.
 - A drain that ended without a receipt is not recorded in `state_directory`. A later command outranks it by the nodes' time alone.
-- Renewals share their operator's admission window at an overloaded ingress.

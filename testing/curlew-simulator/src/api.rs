@@ -91,7 +91,7 @@ impl Simulator {
             return Ok(());
         };
         let is_excess = |request: &mut Request| {
-            let (id, Some(operator_id)) = (request.get_id(), request.get_operator_id()) else {
+            let (id, Some(operator_id)) = (request.get_id(), request.get_share_id()) else {
                 return true;
             };
             is_honest

@@ -14,7 +14,7 @@ pub(super) const REPLY_TIMEOUT: Duration = DELTA.saturating_mul(50);
 /// Most concurrent submissions of one request. Only the first takes a part of the window.
 const MAX_WAITER_COUNT: usize = 16;
 
-/// A well-formed request that names `operator` as its author.
+/// A well-formed request that claims the share of `operator`.
 pub(super) struct Candidate {
     pub waiter: Waiter,
     pub operator: OperatorId,

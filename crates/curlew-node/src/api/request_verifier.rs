@@ -37,8 +37,7 @@ pub(super) fn decode_submission(submission: Submission, refusals: &mut Refusals)
             tag: tagged.tag,
             received_at,
         };
-        match WireRequest::decode(&tagged.bytes).map(|request| (request.get_operator_id(), request))
-        {
+        match WireRequest::decode(&tagged.bytes).map(|request| (request.get_share_id(), request)) {
             Ok((Some(operator), request)) => candidates.push(Candidate {
                 waiter,
                 operator,
@@ -83,7 +82,7 @@ mod tests {
     use curlew_rpc::proto::TaggedBytes;
     use curlew_table::Update;
     use curlew_types::genesis::{Generated, Spec, generate_cluster};
-    use curlew_types::sign_request;
+    use curlew_types::{ControlUpdate, sign_control_request, sign_request};
 
     use super::*;
     use crate::api::admitted_requests::AdmittedRequests;
@@ -107,8 +106,12 @@ mod tests {
                 ..Default::default()
             }
         };
+        decode_requests((1..=400).map(build_request).collect())
+    }
+
+    fn decode_requests(requests: Vec<TaggedBytes>) -> Vec<Candidate> {
         let submission = Submission {
-            requests: (1..=400).map(build_request).collect(),
+            requests,
             responder: build_closed_responder(),
             received_at: Instant::now(),
         };
@@ -134,6 +137,26 @@ mod tests {
                 .iter()
                 .all(|(candidate, request)| candidate.request == **request)
         );
+    }
+
+    #[test]
+    fn admit_renewal_of_operator_whose_share_is_full() {
+        let generated = generate_cluster(&Spec::new(4), &mut rand::rng()).unwrap();
+        let (mut admitted, now) = (AdmittedRequests::new(120), Duration::ZERO);
+        let results = build_candidates(&generated, |_| false).into_iter();
+        let results = Vec::from_iter(results.map(|candidate| admitted.insert(candidate, now)));
+        assert!(results.last().unwrap().is_err());
+        let update = ControlUpdate::Renewal {
+            origin_id: 1,
+            clock_ms: 0,
+        };
+        let request = sign_control_request(&generated.cluster, &generated.operator_keys[0], update);
+        let renewal = decode_requests(vec![TaggedBytes {
+            bytes: request.unwrap().get_bytes().to_vec().into(),
+            ..Default::default()
+        }]);
+        let renewal = renewal.into_iter().next().unwrap();
+        assert!(matches!(admitted.insert(renewal, now), Ok(true)));
     }
 
     #[test]

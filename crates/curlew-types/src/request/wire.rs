@@ -252,6 +252,16 @@ impl WireRequest {
         }
     }
 
+    /// The operator whose share of an ingress's admission window the request uses. An origin's renewals
+    /// count as an operator from the top of the id range, so that an import cannot expire its own lease.
+    pub fn get_share_id(&self) -> Option<OperatorId> {
+        match self.get_author() {
+            Author::Operator(operator_id) => Some(operator_id),
+            Author::Origin(origin_id) => Some(OperatorId::MAX - OperatorId::from(origin_id)),
+            Author::Node(_) => None,
+        }
+    }
+
     /// The origin of [`Self::iter_updates`].
     pub fn get_origin_id(&self) -> OriginId {
         match self.0.kind {

@@ -102,14 +102,13 @@ fn check_recordings_of_several_hosts() {
     let observers = [0, 1, 2, 3].map(|host| {
         let arguments = format!(
             "distributed observe --directory host-{host} --host {host} --start-time {start_time} \
-             --duration-s 2 --subscribers-per-node 3 --recording observe-{host}"
+             --duration-s 14 --subscribers-per-node 3 --recording observe-{host}"
         );
         spawn_harness(directory, &arguments)
     });
     let get_trace_time_s =
         || SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs_f64() - start_time as f64;
     std::thread::sleep(Duration::from_secs(START_DELAY_S + 3));
-    assert_eq!(observers.map(wait_for_exit), [const { Ok(()) }; 4]);
     let kill_start_s = get_trace_time_s();
     for (testnet, _) in &hosts {
         let nodes = (0..7).collect();
@@ -129,6 +128,7 @@ fn check_recordings_of_several_hosts() {
     ]);
     fs::write(directory.join("faults.json"), faults.to_string()).unwrap();
     assert_eq!(players.map(wait_for_exit), [Ok(()), Ok(())]);
+    assert_eq!(observers.map(wait_for_exit), [const { Ok(()) }; 4]);
     run_step("save-table . --recording final").unwrap();
 
     let merge_recordings = |names: &str| {
@@ -138,7 +138,7 @@ fn check_recordings_of_several_hosts() {
     };
     merge_recordings("observe-2 west final observe-0 load east observe-1 observe-3").unwrap();
     let report = read_report();
-    assert_eq!(report["samples"][1]["subscribers"]["connected_count"], 21);
+    assert_eq!(report["samples"][0]["subscribers"]["connected_count"], 21);
     let tables = report["phases"].as_array().unwrap();
     for text in ["At a subscriber", "4 machines with nodes"] {
         assert!(json!(tables).to_string().contains(text), "{tables:?}");

@@ -92,11 +92,14 @@ pub async fn observe_host(
     );
     let thread_usage = loop {
         let is_last = stop.run_until_cancelled(ticks.tick()).await.is_none();
+        // While a fault has stopped the whole host, it has no supervisor and no nodes.
         let (usage, statuses) = tokio::task::block_in_place(|| {
-            let statuses = testnet.get_status()?.nodes;
+            let statuses = testnet
+                .get_status()
+                .map_or(Vec::new(), |status| status.nodes);
             let pids = Vec::from_iter(statuses.iter().filter_map(|status| status.pid));
-            anyhow::Ok((threads.sample_threads(&pids), statuses))
-        })?;
+            (threads.sample_threads(&pids), statuses)
+        });
         let poll_node = async |node: NodeIndex| {
             let last_record = nodes.get(&node).and_then(|node| node.records.last());
             let after_us = last_record.map_or(started_us, |record| record.unix_us);
@@ -107,8 +110,8 @@ pub async fn observe_host(
                 tokio::time::timeout(FETCH_TIMEOUT, log).await.ok()?.ok()?,
             ))
         };
-        let running_nodes = (testnet.get_cluster().get_all_nodes().iter())
-            .filter(|node| statuses[usize::from(*node)].state == NodeState::Running);
+        let running_nodes = (testnet.get_cluster().get_all_nodes().iter().zip(statuses))
+            .filter_map(|(node, status)| (status.state == NodeState::Running).then_some(node));
         let logs = join_all(running_nodes.map(poll_node)).await;
         for (node, log) in logs.into_iter().flatten() {
             nodes.entry(node).or_default().add_log(log);

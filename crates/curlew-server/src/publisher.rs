@@ -22,13 +22,19 @@ const MAX_QUEUED_ADOPTION_COUNT: usize = 1024;
 #[derive(Clone, Default)]
 pub struct ViewPublisher(Arc<State>);
 
+pub(crate) struct QueuedAdoption {
+    pub adoption: Adoption,
+    /// Otherwise only subscriptions and their transfers get the view.
+    pub is_readable: bool,
+}
+
 #[derive(Default)]
 struct State {
     view: ArcSwapOption<View>,
     cluster: ArcSwapOption<Cluster>,
     published_at: ArcSwapOption<Instant>,
     signed_height: ArcSwapOption<Height>,
-    server_queue: ArcSwapOption<mpsc::Sender<Adoption>>,
+    server_queue: ArcSwapOption<mpsc::Sender<QueuedAdoption>>,
     metrics: ServerMetrics,
     relay_reports: RelayReports,
     is_view_requested: AtomicBool,
@@ -50,9 +56,7 @@ impl ViewPublisher {
         {
             return;
         }
-        if let Some(queue) = &*self.0.server_queue.load() {
-            queue.try_send(adoption).ok();
-        }
+        self.queue_adoption(adoption, true);
         self.0.published_at.store(Some(Arc::new(Instant::now())));
         self.0.view.store(Some(Arc::new(view)));
         // The caller learns this at once, without a round trip through the reader threads.
@@ -69,6 +73,23 @@ impl ViewPublisher {
     /// The epoch of the current view, or a later one that was built from it.
     pub fn get_cluster(&self) -> Option<Arc<Cluster>> {
         self.0.cluster.load_full()
+    }
+
+    /// Sends `adoption` to subscribers before it is published, as while it is being synced. Reads must
+    /// not go backward after a crash, but a subscriber refuses a lower height by itself.
+    pub fn forward(&self, adoption: Adoption) {
+        self.queue_adoption(adoption, false);
+    }
+
+    fn queue_adoption(&self, adoption: Adoption, is_readable: bool) {
+        if let Some(queue) = &*self.0.server_queue.load() {
+            queue
+                .try_send(QueuedAdoption {
+                    adoption,
+                    is_readable,
+                })
+                .ok();
+        }
     }
 
     /// Serves nothing until the next [`Self::publish`], whose view must be above all earlier ones.
@@ -127,7 +148,7 @@ impl ViewPublisher {
 
     /// Returns the adoptions from now on, each queued before [`Self::get_view`] returns its view.
     /// Closes the previous queue.
-    pub(crate) fn open_queue(&self) -> mpsc::Receiver<Adoption> {
+    pub(crate) fn open_queue(&self) -> mpsc::Receiver<QueuedAdoption> {
         let (sender, receiver) = mpsc::channel(MAX_QUEUED_ADOPTION_COUNT);
         self.0.server_queue.store(Some(Arc::new(sender)));
         receiver

@@ -471,3 +471,28 @@ async fn follow_readiness_of_relay_in_grpc_health() {
     }
     assert_eq!(receive_status().await, ServingStatus::NotServing);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn send_forwarded_view_to_subscribers_but_not_to_reads() {
+    let (mut fixture, server) = start_cluster();
+    let first = fixture.publish_view(&[&server], generate_routes(1, 0..10));
+    let mut client = connect_client(&fixture).await;
+    let mut follower = fixture.start_follower(Some(first.clone()));
+    let adoption = fixture.certify_view(generate_routes(2, 0..10));
+    server.publisher.forward(adoption.clone());
+    follow_to_view(&mut follower, &adoption.view).await;
+    let mut read_height = async || {
+        let minimum_height = Some(adoption.view.get_height().into());
+        let response = client
+            .get_certificate(GetCertificateRequest { minimum_height })
+            .await;
+        let certificate = response.unwrap().into_inner().certificate;
+        borsh::from_slice::<curlew_types::WireCertificate>(&certificate)
+            .unwrap()
+            .header
+            .height
+    };
+    assert_eq!(read_height().await, first.get_height());
+    server.publisher.publish(adoption.clone());
+    wait_until(async || read_height().await == adoption.view.get_height()).await;
+}

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use curlew_rpc::proto::MAX_DELTA_RECORD_COUNT;
-use curlew_types::{Adoption, Change, Height, View, ViewHistory, encode_borsh, merge_changes};
+use curlew_types::{Change, Height, View, ViewHistory, encode_borsh, merge_changes};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
@@ -13,12 +13,12 @@ use tokio::time::{Instant, sleep_until, timeout};
 use tonic::Status;
 
 use super::delta_cache::{DeltaCache, IDLE_TIMEOUT, SharedDelta};
-use super::pacer::Pacer;
+use super::pacer::{Pacer, WakeDelays};
 use super::snapshots::Snapshots;
 use super::transfers::Transfers;
-use super::{ServerMetrics, ServerOptions};
+use super::{BULK_THREAD_COUNT, ServerMetrics, ServerOptions};
 use crate::limits::{Budget, FairQueue, Peer};
-use crate::publisher::{ViewPublisher, build_initial_adoption};
+use crate::publisher::{QueuedAdoption, ViewPublisher, build_initial_adoption};
 
 /// How long a read waits for its `minimum_height`.
 const HEIGHT_TIMEOUT: Duration = Duration::from_millis(500);
@@ -43,6 +43,7 @@ pub(super) struct Release {
     pub certificate: Bytes,
     /// The height of the previous release, which every current subscriber has.
     previous_height: Option<Height>,
+    pub released_at: Instant,
 }
 
 pub(super) struct Feed {
@@ -51,7 +52,10 @@ pub(super) struct Feed {
     pub snapshots: Snapshots,
     pub subscribers: Arc<Budget>,
     pub publisher: ViewPublisher,
+    pub wake_delays: WakeDelays,
+    /// The view of subscriptions and transfers, and that of reads, which may be lower.
     newest: watch::Sender<Option<ServedView>>,
+    readable: watch::Sender<Option<ServedView>>,
     release: watch::Sender<Option<Release>>,
     history: Mutex<ViewHistory>,
     deltas: Mutex<DeltaCache>,
@@ -74,12 +78,14 @@ impl Feed {
             snapshots: Snapshots::default(),
             subscribers: Arc::new(subscribers.with_gauge(&metrics.subscribers)),
             publisher: publisher.clone(),
+            wake_delays: WakeDelays::default(),
             newest: watch::Sender::new(None),
+            readable: watch::Sender::new(None),
             release: watch::Sender::new(None),
             history: Mutex::default(),
             deltas: Mutex::default(),
             merge_lock: FairQueue::new(1),
-            bulk_threads: FairQueue::new(options.reader_thread_count),
+            bulk_threads: FairQueue::new(BULK_THREAD_COUNT),
         });
         let mut queue = publisher.open_queue();
         feed.drain_queue(&mut queue);
@@ -89,37 +95,49 @@ impl Feed {
         feed
     }
 
-    async fn receive_adoptions(self: Arc<Self>, mut queue: mpsc::Receiver<Adoption>) {
+    async fn receive_adoptions(self: Arc<Self>, mut queue: mpsc::Receiver<QueuedAdoption>) {
         while let Some(adoption) = queue.recv().await {
             self.add_adoption(adoption);
             self.drain_queue(&mut queue);
         }
     }
 
-    fn drain_queue(&self, queue: &mut mpsc::Receiver<Adoption>) {
+    fn drain_queue(&self, queue: &mut mpsc::Receiver<QueuedAdoption>) {
         let published = self.publisher.get_view();
         while let Ok(adoption) = queue.try_recv() {
             self.add_adoption(adoption);
         }
         // This view is new only if the queue did not exist yet or was full.
         if let Some(view) = published {
-            self.add_adoption(build_initial_adoption(view));
+            self.add_adoption(QueuedAdoption {
+                adoption: build_initial_adoption(view),
+                is_readable: true,
+            });
         }
     }
 
-    fn add_adoption(&self, adoption: Adoption) {
-        let newest_height = self
-            .newest
-            .borrow()
-            .as_ref()
-            .map(|newest| newest.view.get_height());
-        if Some(adoption.view.get_height()) > newest_height {
+    fn add_adoption(
+        &self,
+        QueuedAdoption {
+            adoption,
+            is_readable,
+        }: QueuedAdoption,
+    ) {
+        let is_above = |current: &watch::Sender<Option<ServedView>>| {
+            let height = (current.borrow().as_ref()).map(|current| current.view.get_height());
+            Some(adoption.view.get_height()) > height
+        };
+        let build_view = || ServedView {
+            view: adoption.view.clone(),
+            certificate: encode_borsh(adoption.view.get_certificate().as_wire()).into(),
+        };
+        // A reader that has seen a height must find it in a subscription, so `newest` comes first.
+        if is_above(&self.newest) {
             self.history.lock().push(&adoption);
-            let certificate = encode_borsh(adoption.view.get_certificate().as_wire()).into();
-            self.newest.send_replace(Some(ServedView {
-                view: adoption.view,
-                certificate,
-            }));
+            self.newest.send_replace(Some(build_view()));
+        }
+        if is_readable && is_above(&self.readable) {
+            self.readable.send_replace(Some(build_view()));
         }
     }
 
@@ -132,6 +150,7 @@ impl Feed {
                 height: newest.view.get_height(),
                 certificate: newest.certificate.clone(),
                 previous_height,
+                released_at: Instant::now(),
             });
             if let Some(release) = release.filter(|release| Some(release.height) > previous_height)
             {
@@ -148,7 +167,7 @@ impl Feed {
     /// it is asked for every view, except those that a later one would replace within the pause.
     async fn pause_releases(&self, pacer: &mut Pacer) {
         let (subscriber_count, now) = (self.metrics.subscribers.get() as u32, Instant::now());
-        let pause = pacer.record_release(subscriber_count, now);
+        let pause = pacer.record_release(subscriber_count, self.wake_delays.take_mean(), now);
         if pause > ADOPTION_DURATION {
             self.publisher.request_every_view(false);
             sleep_until(now + pause - ADOPTION_DURATION).await;
@@ -169,35 +188,39 @@ impl Feed {
         self.release.subscribe()
     }
 
+    /// Returns the view of subscriptions and transfers.
     pub fn get_view(&self) -> Result<ServedView, Status> {
-        self.newest
-            .borrow()
+        self.read_view(&self.newest)
+    }
+
+    fn read_view(&self, view: &watch::Sender<Option<ServedView>>) -> Result<ServedView, Status> {
+        view.borrow()
             .clone()
             .filter(|_| self.publisher.get_view().is_some())
             .ok_or_else(|| Status::unavailable("the server holds no view yet"))
     }
 
-    /// Returns the newest view, once it is at `minimum_height` or [`HEIGHT_TIMEOUT`] has passed.
+    /// Returns the view of reads, once it is at `minimum_height` or [`HEIGHT_TIMEOUT`] has passed.
     pub async fn wait_for_view(
         &self,
         minimum_height: Option<impl Into<Height>>,
     ) -> Result<ServedView, Status> {
         let minimum_height = minimum_height.map(Into::into).unwrap_or_default();
         let is_high_enough = |newest: &ServedView| newest.view.get_height() >= minimum_height;
-        let current = self.get_view()?;
+        let current = self.read_view(&self.readable)?;
         if is_high_enough(&current) {
             return Ok(current);
         }
         drop(current);
         self.publisher.request_view();
-        let mut newest = self.newest.subscribe();
+        let mut newest = self.readable.subscribe();
         timeout(
             HEIGHT_TIMEOUT,
             newest.wait_for(|newest| newest.as_ref().is_some_and(is_high_enough)),
         )
         .await
         .ok();
-        self.get_view()
+        self.read_view(&self.readable)
     }
 
     /// Runs `compute` on a blocking thread, in turn with all other chunks, large proofs and merges.

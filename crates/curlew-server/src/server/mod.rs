@@ -26,6 +26,7 @@ mod transfers;
 use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
+use std::thread::available_parallelism;
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
@@ -53,6 +54,8 @@ use crate::limits::{ConnectionLimits, Listener, MAX_GRPC_CONNECTION_COUNT};
 /// Of the threads that serve clients. They must not take the cores from those that commit or apply
 /// views, or each delay would bring retries that lengthen it.
 pub const SERVER_NICE_INCREMENT: i32 = 5;
+/// Threads that build chunks, large proofs and merged deltas.
+const BULK_THREAD_COUNT: usize = 2;
 /// A reflection request holds a host name and a symbol.
 const MAX_REFLECTION_REQUEST_BYTES: usize = 4 << 10;
 
@@ -66,7 +69,7 @@ pub struct ServerOptions {
     pub max_transfer_count: usize,
     /// Longest pause between two updates of a subscription. With few subscribers it is shorter.
     pub update_interval: Duration,
-    /// Threads that serve readers' connections. As many again build chunks and large proofs.
+    /// Threads that serve readers' connections. Defaults to half of the processors, from 2 to 8.
     pub reader_thread_count: usize,
     /// Keys that TLS accepts, but that may only fetch cluster files.
     pub retired_keys: HashMap<NodeKey, RetiredKey>,
@@ -79,7 +82,8 @@ impl Default for ServerOptions {
             max_subscriber_count: 4096,
             max_transfer_count: 512,
             update_interval: Duration::from_millis(100),
-            reader_thread_count: 2,
+            reader_thread_count: available_parallelism()
+                .map_or(2, |count| (count.get() / 2).clamp(2, 8)),
             retired_keys: HashMap::new(),
         }
     }
@@ -230,7 +234,7 @@ fn build_reader_runtime(thread_count: usize) -> io::Result<Runtime> {
         .thread_name("readers")
         .worker_threads(thread_count)
         // One more than bulk work may use, for the delta that current subscribers wait for.
-        .max_blocking_threads(thread_count + 1)
+        .max_blocking_threads(BULK_THREAD_COUNT + 1)
         .on_thread_start(|| lower_thread_priority(SERVER_NICE_INCREMENT))
         .enable_all()
         .build()

@@ -175,9 +175,9 @@ impl ViewStore {
         let result = (self.write_delta_or_snapshot(adoption))
             .and_then(|()| self.write_served_height(adoption.view.get_height()));
         if result.is_ok() {
-            self.view = Some(adoption.view.clone());
-            let is_transfer = adoption.base == adoption.view.get_height();
-            if is_transfer {
+            // The caller may have skipped the view of a transfer.
+            let stored = self.view.replace(adoption.view.clone());
+            if stored.is_none_or(|stored| adoption.base > stored.get_height()) {
                 ChunkFile::remove_from(&self.directory.path);
             }
         } else {

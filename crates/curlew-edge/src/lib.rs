@@ -5,6 +5,6 @@ mod relay;
 
 pub use error::{Error, Result};
 pub use relay::{
-    ForwardingPath, ForwardingTable, KernelConfig, KernelStatus, Relay, RelayConfig, Resolution,
-    RouteMatch, run_edge,
+    ForwardingPath, ForwardingTable, KernelConfig, KernelStatus, Relay, RelayConfig, RemovedCounts,
+    Resolution, RouteMatch, remove_kernel_routes, run_edge,
 };

@@ -26,7 +26,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// Requests in one `send` of the bare loop.
 const BARE_REQUEST_COUNT: usize = 1024;
 
-fn run_ip(arguments: &str) -> Result<String> {
+pub fn run_ip(arguments: &str) -> Result<String> {
     let output = Command::new("ip").args(arguments.split(' ')).output()?;
     ensure!(output.status.success(), "ip {arguments}: {output:?}");
     Ok(String::from_utf8(output.stdout)?)
@@ -50,7 +50,11 @@ fn append_request(bytes: &mut Vec<u8>, message: RouteNetlinkMessage, flags: u16)
 }
 
 /// The equivalent of `ip route get`. Returns no attributes without a route.
-fn get_route(socket: &Socket, address: IpAddr, flags: RouteFlags) -> Result<Vec<RouteAttribute>> {
+pub fn get_route(
+    socket: &Socket,
+    address: IpAddr,
+    flags: RouteFlags,
+) -> Result<Vec<RouteAttribute>> {
     let mut message = build_message(address, if address.is_ipv4() { 32 } else { 128 });
     message.header.flags = flags;
     let (mut request, mut response) = (Vec::new(), [0; 1024]);
@@ -64,7 +68,7 @@ fn get_route(socket: &Socket, address: IpAddr, flags: RouteFlags) -> Result<Vec<
 }
 
 /// Deletes the installed routes of `table`, and times their creation from encoded requests.
-fn time_bare_loop(socket: &Socket, table: &Table) -> Result<Duration> {
+pub fn time_bare_loop(socket: &Socket, table: &Table) -> Result<Duration> {
     let (mut creations, mut deletions) = (Vec::new(), Vec::new());
     let prefixes = Vec::from_iter(table.iter_routes().map(|(prefix, _)| prefix));
     let mut group = None;
@@ -103,18 +107,14 @@ fn time_bare_loop(socket: &Socket, table: &Table) -> Result<Duration> {
     send_all(&creations)
 }
 
-async fn wait_until_idle(relay: &Relay) {
+pub async fn wait_until_idle(relay: &Relay) {
     while relay.get_kernel_status().is_loading || relay.get_kernel_status().pending_count > 0 {
         sleep(POLL_INTERVAL).await;
     }
 }
 
-pub async fn measure_kernel(
-    workload: Workload,
-    list_count: u16,
-    has_distinct_backups: bool,
-) -> Result<()> {
-    let prefix_count = workload.prefix_count;
+/// Creates `v0` in fd00::/64 and `v1` in fd01::/64, with the peers `p0` and `p1`.
+pub fn create_links() -> Result<()> {
     ensure!(
         run_ip("link show up")?.is_empty(),
         "a link is up, expected a new network namespace"
@@ -127,6 +127,16 @@ pub async fn measure_kernel(
         run_ip(&format!("link set p{index} up"))?;
         run_ip(&format!("address add fd0{index}::1/64 dev v{index} nodad"))?;
     }
+    Ok(())
+}
+
+pub async fn measure_kernel(
+    workload: Workload,
+    list_count: u16,
+    has_distinct_backups: bool,
+) -> Result<()> {
+    let prefix_count = workload.prefix_count;
+    create_links()?;
     let primary = IpAddr::from([0xfd00, 0, 0, 0, 0, 0, 1, 0]);
     let get_backup = |index| IpAddr::from([0xfd01, 0, 0, 0, 0, 0, 1, index]);
     let build_route = |index| match has_distinct_backups {

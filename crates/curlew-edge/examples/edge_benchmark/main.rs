@@ -1,9 +1,11 @@
 //! Measures one view server and its relays, without consensus. `docs/performance.md` has the results.
 
+mod drain;
 mod fan_out;
 #[path = "../../tests/edge/fixture.rs"]
 mod fixture;
 mod kernel;
+mod kernel_delay;
 mod process;
 mod relay;
 mod storm;
@@ -25,6 +27,8 @@ struct Arguments {
     prefixes: usize,
     #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..))]
     views_per_second: u32,
+    #[arg(long, default_value_t = 20)]
+    ipv6_percent: usize,
     /// Give each update eight random IPv6 next hops, which do not compress
     #[arg(long)]
     random_next_hops: bool,
@@ -68,6 +72,17 @@ enum Command {
         #[arg(long)]
         distinct_backups: bool,
     },
+    /// Time from a view to the kernel: at a steady load, during an audit, and behind a rewrite. Run it like `kernel`
+    KernelDelay {
+        #[arg(long, default_value_t = 70)]
+        duration_s: u64,
+    },
+    /// Time until a drain has moved the kernel's traffic. Run it like `kernel`
+    Drain {
+        /// Distinct next hops of the backup origin
+        #[arg(long, default_value_t = 16, value_parser = clap::value_parser!(u16).range(1..=8000))]
+        lists: u16,
+    },
     /// The subscriber process of `fan-out`
     #[command(hide = true)]
     Subscribe { directory: PathBuf, count: usize },
@@ -82,11 +97,12 @@ enum Command {
 #[tokio::main]
 async fn main() -> anyhow::Result<()> {
     let arguments = Arguments::parse();
-    let workload = Workload::new(
+    let mut workload = Workload::new(
         arguments.prefixes,
         arguments.views_per_second,
         arguments.random_next_hops,
     );
+    workload.ipv6_percent = arguments.ipv6_percent;
     curlew_server::raise_descriptor_limit()?;
     match arguments.command {
         Command::FanOut {
@@ -105,6 +121,10 @@ async fn main() -> anyhow::Result<()> {
             lists,
             distinct_backups,
         } => kernel::measure_kernel(workload, lists, distinct_backups).await,
+        Command::KernelDelay { duration_s } => {
+            kernel_delay::measure_kernel_delay(workload, Duration::from_secs(duration_s)).await
+        }
+        Command::Drain { lists } => drain::measure_drain(workload, lists).await,
         Command::Storm { subscribers } => storm::measure_storm(workload, subscribers).await,
         Command::Subscribe { directory, count } => {
             fan_out::run_subscribers(load_connector(&directory)?, count).await

@@ -10,7 +10,7 @@ use curlew_server::ServerOptions;
 use curlew_table::Table;
 
 use crate::fixture::Fixture;
-use crate::workload::{Workload, format_delays, get_prefix, list_delays_us};
+use crate::workload::{Workload, format_delays, list_delays_us};
 
 const LOOKUP_COUNT: usize = 5_000_000;
 const BURST_SIZE: usize = 250_000;
@@ -70,7 +70,7 @@ pub async fn measure_relay(workload: Workload) -> Result<()> {
         start.elapsed()
     );
 
-    measure_lookups(&relay, prefix_count)?;
+    measure_lookups(&relay, &workload)?;
     relay.stop().await;
     let start = Instant::now();
     let relay = Relay::start(config).await?;
@@ -83,8 +83,12 @@ pub async fn measure_relay(workload: Workload) -> Result<()> {
     Ok(())
 }
 
-fn measure_lookups(relay: &Relay, prefix_count: usize) -> Result<()> {
-    let generate_address = |_| get_prefix(rand::random_range(0..prefix_count)).get_address();
+fn measure_lookups(relay: &Relay, workload: &Workload) -> Result<()> {
+    let generate_address = |_| {
+        workload
+            .get_prefix(rand::random_range(0..workload.prefix_count))
+            .get_address()
+    };
     let addresses: Vec<IpAddr> = (0..LOOKUP_COUNT).map(generate_address).collect();
     let start = Instant::now();
     let table = relay.build_forwarding_table();

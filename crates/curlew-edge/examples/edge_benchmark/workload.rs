@@ -19,21 +19,22 @@ const ROUTE_COUNT: usize = 4096;
 #[derive(Clone)]
 pub struct Workload {
     pub prefix_count: usize,
+    pub ipv6_percent: usize,
     pub views_per_second: u32,
     pub routes: Arc<[Route]>,
     /// Each update has eight new random IPv6 next hops, in place of one of `routes`.
     pub has_random_next_hops: bool,
 }
 
-/// Four IPv4 /24 prefixes for each IPv6 /48, distinct below 2^23.
-pub fn get_prefix(index: usize) -> Prefix {
+/// IPv6 /48 prefixes and IPv4 /24 prefixes, distinct below 2^23.
+fn get_prefix(index: usize, ipv6_percent: usize) -> Prefix {
     let bits = (index as u32).wrapping_mul(2_654_435_761);
-    match index % 5 {
-        0 => Prefix::new(
+    match index % 100 < ipv6_percent {
+        true => Prefix::new(
             Ipv6Addr::from_bits((0x2001 << 32 | u128::from(bits)) << 80).into(),
             48,
         ),
-        _ => Prefix::new(
+        false => Prefix::new(
             Ipv4Addr::from_bits((11 << 24) + (bits << 9 >> 1)).into(),
             24,
         ),
@@ -51,16 +52,34 @@ impl Workload {
         };
         Self {
             prefix_count,
+            ipv6_percent: 20,
             views_per_second,
             has_random_next_hops,
             routes: (0..ROUTE_COUNT).map(generate_route).collect(),
         }
     }
 
+    pub fn get_prefix(&self, index: usize) -> Prefix {
+        get_prefix(index, self.ipv6_percent)
+    }
+
     pub fn generate_delta(&self, indexes: impl Iterator<Item = usize>) -> Delta {
+        self.generate_requests(indexes, REQUEST_SIZE)
+    }
+
+    /// All updates have one version and operator.
+    pub fn generate_request(&self, indexes: impl Iterator<Item = usize>) -> Delta {
+        self.generate_requests(indexes, usize::MAX)
+    }
+
+    fn generate_requests(
+        &self,
+        indexes: impl Iterator<Item = usize>,
+        request_size: usize,
+    ) -> Delta {
         let (mut version, mut operator_id) = (0, 0);
         let generate_record = |(position, index)| {
-            if position % REQUEST_SIZE == 0 {
+            if position % request_size == 0 {
                 (version, operator_id) = (get_unix_time_us(), random_range(0..1000));
             }
             let route = match self.has_random_next_hops {
@@ -68,7 +87,7 @@ impl Workload {
                 false => Some(self.routes[random_range(0..self.routes.len())].clone()),
             };
             Record::Route(
-                get_prefix(index),
+                self.get_prefix(index),
                 Entry {
                     epoch: 1,
                     version,

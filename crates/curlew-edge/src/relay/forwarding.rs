@@ -6,7 +6,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use curlew_table::{Entry, LookupIndex, Prefix, Route};
-use curlew_types::View;
+use curlew_types::{SelectedTable, View};
 
 use super::State;
 use super::resolver::{Resolution, Resolver, Selection};
@@ -16,6 +16,7 @@ use super::resolver::{Resolution, Resolver, Selection};
 pub struct ForwardingTable {
     state: Arc<State>,
     view: Option<View>,
+    table: SelectedTable,
     index: LookupIndex,
     resolver: Resolver,
 }
@@ -25,6 +26,7 @@ impl ForwardingTable {
         let mut table = Self {
             state,
             view: None,
+            table: SelectedTable::default(),
             index: LookupIndex::default(),
             resolver: Resolver::default(),
         };
@@ -33,11 +35,13 @@ impl ForwardingTable {
     }
 
     /// Moves to the relay's current view and next-hop state, in time proportional to the changes.
+    /// A drain or an expired lease takes a pass over the table.
     /// Call it between batches of lookups.
     pub fn apply_changes(&mut self) {
-        self.view = self.state.publisher.get_view();
-        if let Some(view) = &self.view {
-            self.index.set_table(view.get_table());
+        let selection = self.state.selection.borrow().clone();
+        if let Some((view, table)) = selection {
+            table.update_index(&mut self.index, &self.table);
+            (self.view, self.table) = (Some(view), table);
         }
         self.resolver = self.state.resolver.borrow().clone();
     }
@@ -75,7 +79,7 @@ impl ForwardingTable {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RouteMatch<'a> {
     pub prefix: Prefix,
-    /// The certified route.
+    /// The certified route, or with [origins](SelectedTable) the one that the relay selects.
     pub route: &'a Route,
     /// The route's first healthy next hop, or else the first that resolves, or else the first.
     /// Among healthy weighted next hops, a hash of the address selects one. It is 0.0.0.0 for a

@@ -60,20 +60,26 @@ fn parse_address(text: &str) -> Result<IpAddr, Reply> {
 
 async fn lookup_address(state: SharedState, Path(text): Path<String>) -> Result<Reply, Reply> {
     let address = parse_address(&text)?;
-    let view = state.publisher.get_view().ok_or_else(|| {
+    let (view, table) = state.selection.borrow().clone().ok_or_else(|| {
         build_error(
             StatusCode::SERVICE_UNAVAILABLE,
             "unavailable",
             "the relay holds no view yet",
         )
     })?;
-    let (entry, resolver) = (
-        view.get_table().find_longest_match(address),
+    let (selected, resolver) = (
+        table.find_selected_match(address),
         state.resolver.borrow().clone(),
     );
-    let found = entry
-        .as_ref()
-        .and_then(|(prefix, entry)| RouteMatch::from_entry(address, *prefix, entry, &resolver));
+    let found = (selected.as_ref()).and_then(|(prefix, selected)| {
+        RouteMatch::from_entry(address, *prefix, &selected.entry, &resolver)
+    });
+    let origin = selected.as_ref().and_then(|(_, selected)| {
+        let cluster = state.publisher.get_cluster()?;
+        cluster
+            .get_origin_name(selected.origin_id)
+            .map(str::to_owned)
+    });
     let reply = match found {
         Some(found) => {
             let (gateway, unresolved_reason) = match found.resolution {
@@ -92,6 +98,7 @@ async fn lookup_address(state: SharedState, Path(text): Path<String>) -> Result<
             );
             let fields = json!({
                 "prefix": found.prefix,
+                "origin": origin,
                 "next_hops": found.route.get_next_hops(),
                 "metric": found.route.get_metric(),
                 "weights": found.route.get_weights(),
@@ -126,7 +133,7 @@ async fn get_status(state: SharedState) -> Reply {
     let fields = json!({
         "version": curlew_server::VERSION,
         "name": state.name,
-        "labels": state.labels,
+        "labels": state.reader.labels,
         "installed_height": installed.as_ref().map(Certificate::get_height),
         "installed_age_ms": installed.map(|view| state.freshness.get_certificate_age(&view).as_millis() as u64),
         "ready": state.check_readiness().is_ok(),

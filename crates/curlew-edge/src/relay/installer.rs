@@ -1,19 +1,23 @@
 //! Stores each verified view, and only then serves it, so that a restart never serves an older one.
+//! Relays below this one get the view at once.
 
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use curlew_client::Connector;
+use curlew_client::chain::ClusterChain;
 use curlew_client::follower::{Follower, FollowerStatus};
 use curlew_server::build_initial_adoption;
 use curlew_storage::view_store::ViewStore;
-use curlew_types::{Adoption, Height, View};
-use tokio::sync::{oneshot, watch};
+use curlew_types::{Adoption, Height, SelectedTable, View};
+use tokio::sync::{Notify, oneshot, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::State;
 
@@ -28,8 +32,37 @@ const MAX_CATCH_UP_DURATION: Duration = Duration::from_secs(30);
 /// The key of the view's files in [`State::storage_errors`].
 const SUBJECT: &str = "the view";
 
+/// Takes the follower's views while the installer waits for the disk, which then skips to the newest.
+#[derive(Default)]
+struct Inbox {
+    adoption: watch::Sender<Option<Adoption>>,
+    /// Notified when no source has a view.
+    failure: Notify,
+    /// Set once the relay serves a view.
+    is_forwarding: AtomicBool,
+}
+
+impl Inbox {
+    async fn receive_views(self: Arc<Self>, mut follower: Follower, state: Arc<State>) {
+        loop {
+            let Ok(adoption) = follower.receive_adoption().await else {
+                self.failure.notify_one();
+                // A follower whose task has stopped fails at once.
+                tokio::task::yield_now().await;
+                continue;
+            };
+            if self.is_forwarding.load(Ordering::Relaxed) {
+                state.publisher.forward(adoption.clone());
+            }
+            self.adoption.send_replace(Some(adoption));
+        }
+    }
+}
+
 pub(super) struct Installer {
     state: Arc<State>,
+    inbox: Arc<Inbox>,
+    chain: ClusterChain,
     store: ViewStore,
     /// A damaged store may also hold an outdated `served_height`.
     needs_new_view: bool,
@@ -44,7 +77,12 @@ pub(super) struct Installer {
 
 impl Installer {
     /// Drops `catch_up` once it serves the view of `store` or a later one, or at once without such a view.
-    pub fn new(state: Arc<State>, store: ViewStore, catch_up: oneshot::Sender<()>) -> Self {
+    pub fn new(
+        state: Arc<State>,
+        chain: ClusterChain,
+        store: ViewStore,
+        catch_up: oneshot::Sender<()>,
+    ) -> Self {
         if let Some(damage) = store.get_damage() {
             let message =
                 format!("the stored view is damaged: {damage}; waiting for a newly certified view");
@@ -57,6 +95,8 @@ impl Installer {
             needs_new_view: store.get_damage().is_some(),
             served_height: store.get_served_height(),
             catch_up: is_intact.then_some(catch_up),
+            inbox: Arc::default(),
+            chain,
             store,
             unstored: None,
         }
@@ -64,13 +104,17 @@ impl Installer {
 
     pub async fn install_views(
         mut self,
-        mut follower: Follower,
+        follower: Follower,
         connector: Connector,
         shutdown: CancellationToken,
     ) -> io::Result<()> {
         let mut fresh_height = pin!(wait_for_fresh_height(connector, Arc::clone(&self.state)));
         let stall = wait_for_stall(follower.watch_status());
         let mut stall = pin!(timeout(MAX_CATCH_UP_DURATION, stall));
+        let mut adoptions = self.inbox.adoption.subscribe();
+        let inbox = Arc::clone(&self.inbox);
+        let receiver = inbox.clone().receive_views(follower, self.state.clone());
+        let _receiver = AbortOnDropHandle::new(tokio::spawn(receiver));
         loop {
             let retry_at = self.unstored.as_ref().map(|(_, retry_at)| *retry_at);
             let adoption = tokio::select! {
@@ -88,14 +132,15 @@ impl Installer {
                     self = self.run_blocking(Self::end_catch_up).await?;
                     None
                 }
-                result = follower.receive_adoption() => {
-                    // No source has a view. The follower's status reports the error.
+                Ok(()) = adoptions.changed() => adoptions.borrow_and_update().clone(),
+                () = inbox.failure.notified() => {
+                    // The follower's status reports the error.
                     // With a kernel table, the search may have preceded the pins.
                     let has_kernel_table = self.state.kernel_status.lock().is_loading;
-                    if result.is_err() && self.catch_up.is_some() && !has_kernel_table {
+                    if self.catch_up.is_some() && !has_kernel_table {
                         self = self.run_blocking(Self::end_catch_up).await?;
                     }
-                    result.ok()
+                    None
                 }
             };
             match (adoption, &mut self.unstored) {
@@ -167,6 +212,13 @@ impl Installer {
             );
             tracing::info!(height = %view.get_height(), route_count, age_ms, "table loaded");
         }
+        self.inbox.is_forwarding.store(true, Ordering::Relaxed);
+        let cluster = self.chain.get_newest();
+        let table = SelectedTable::from_view(&view, &cluster, &self.state.reader);
+        self.state
+            .selection
+            .send_replace(Some((view.clone(), table)));
+        self.state.publisher.set_cluster(cluster);
         self.state.publisher.publish(adoption);
         if is_from_source {
             self.state.freshness.record_view(&view);

@@ -24,7 +24,7 @@ use curlew_client::fleet::{RelayReport, Reporter};
 use curlew_client::follower::{Follower, FollowerConfig, FollowerStatus, Freshness};
 use curlew_server::{ViewPublisher, serve_http};
 use curlew_storage::view_store::ViewStore;
-use curlew_types::{Certificate, View};
+use curlew_types::{Certificate, ReaderProfile, SelectedTable, View};
 use parking_lot::{Mutex, RwLock};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
@@ -37,7 +37,7 @@ use self::health::{Checker, Health};
 use self::installer::Installer;
 pub use self::kernel::KernelConfig;
 use self::kernel::KernelMirror;
-pub use self::kernel::KernelStatus;
+pub use self::kernel::{KernelStatus, RemovedCounts, remove_kernel_routes};
 use self::metrics::RelayMetrics;
 pub use self::netlink::route::ForwardingPath;
 pub use self::resolver::Resolution;
@@ -52,6 +52,8 @@ pub struct RelayConfig {
     pub name: String,
     /// Describe the relay in its reports, and are matched against the `relay_selector` of origins.
     pub labels: BTreeMap<String, String>,
+    /// Among equal candidates, the relay prefers an origin of this region. Defaults to the connector's.
+    pub region: Option<String>,
     /// Holds the view across restarts. It is created if needed, and locked.
     pub data_directory: PathBuf,
     /// Address of the unauthenticated HTTP server.
@@ -73,6 +75,12 @@ impl RelayConfig {
     /// A relay with no listener, probe or kernel table.
     pub fn new(connector: Connector, data_directory: impl Into<PathBuf>) -> Self {
         Self {
+            region: (connector
+                .get_cluster()
+                .get_file()
+                .regions
+                .get(connector.get_region()))
+            .cloned(),
             follower: FollowerConfig::new(connector),
             name: report::read_host_name(),
             labels: BTreeMap::new(),
@@ -89,6 +97,8 @@ impl RelayConfig {
 /// What the tasks of one relay share.
 struct State {
     views: watch::Sender<Option<View>>,
+    /// The same view, with the routes that this relay selects in it.
+    selection: watch::Sender<Option<(View, SelectedTable)>>,
     publisher: ViewPublisher,
     freshness: Freshness,
     health: Health,
@@ -102,7 +112,7 @@ struct State {
     metrics: RelayMetrics,
     max_age: Duration,
     name: String,
-    labels: BTreeMap<String, String>,
+    reader: ReaderProfile,
 }
 
 impl State {
@@ -234,6 +244,7 @@ impl Relay {
         let resolver = watch::Sender::new(Resolver::default());
         let state = Arc::new(State {
             views: watch::Sender::new(None),
+            selection: watch::Sender::new(None),
             publisher: ViewPublisher::new(),
             freshness: Freshness::new(store.estimate_cluster_time_us()),
             health: Health::new(reports.clone(), &config.probes, resolver.clone()),
@@ -245,7 +256,10 @@ impl Relay {
             metrics: RelayMetrics::default(),
             max_age: config.max_age,
             name: config.name,
-            labels: config.labels,
+            reader: ReaderProfile {
+                region: config.region,
+                labels: config.labels,
+            },
         });
         state.freshness.set_follower(follower.watch_status());
         let mut relay = Self {
@@ -287,7 +301,12 @@ impl Relay {
             Ok(())
         });
         let (catch_up_sender, catch_up) = oneshot::channel();
-        let installer = Installer::new(Arc::clone(&state), store, catch_up_sender);
+        let installer = Installer::new(
+            Arc::clone(&state),
+            connector.get_chain().clone(),
+            store,
+            catch_up_sender,
+        );
         relay
             .tasks
             .spawn(installer.install_views(follower, connector, relay.shutdown.clone()));

@@ -18,7 +18,7 @@ pub(super) fn build_report(state: &State) -> RelayReport {
         (installed.as_ref()).map(|certificate| state.freshness.get_certificate_age(certificate));
     RelayReport {
         name: state.name.clone(),
-        labels: state.labels.clone(),
+        labels: state.reader.labels.clone(),
         installed_height: installed.map(|certificate| certificate.get_height()),
         // A faulty upstream can claim any time until the second view.
         installed_age_ms: age.map_or(0, |age| age.as_millis().min(1 << 40) as u64),

@@ -10,8 +10,8 @@ use curlew_server::{GrpcServer, ServerOptions, ViewPublisher, add_health_service
 use curlew_table::{Delta, Table};
 use curlew_types::genesis::{Spec, generate_cluster};
 use curlew_types::{
-    AdministratorKey, Adoption, Change, Header, Height, NodeKeys, PartialCertificate, View, Vote,
-    verify_certificate,
+    AdministratorKey, Adoption, Change, ClusterFile, Header, Height, NodeKeys, OriginInfo,
+    PartialCertificate, View, Vote, verify_certificate,
 };
 use socket2::{Domain, Socket, Type};
 use tonic::service::Routes;
@@ -25,7 +25,6 @@ pub struct Fixture {
     pub authority: ClientAuthority,
     /// Subtracted from the timestamp of each new view.
     pub view_age_us: i64,
-    #[allow(dead_code, reason = "the benchmark changes no epoch")]
     pub administrator_keys: Vec<AdministratorKey>,
     node_keys: Vec<NodeKeys>,
     /// Bound and not listening: each holds a node's port, and refuses connections while it is stopped.
@@ -111,6 +110,39 @@ impl Fixture {
             base,
             change: Change::Delta(Arc::new(delta)),
         }
+    }
+
+    /// Returns the signed file of the next epoch, after `edit`.
+    pub fn sign_next_file(&self, edit: impl FnOnce(&mut ClusterFile)) -> ClusterFile {
+        let cluster = self.connector.get_cluster();
+        let mut file = cluster.get_file().clone();
+        (file.epoch, file.previous_hash) = (file.epoch + 1, Some(cluster.get_hash()));
+        edit(&mut file);
+        (self.administrator_keys.iter()).for_each(|key| file.add_signature(key));
+        file
+    }
+
+    /// Enters an epoch with origins without leases: `origin-1` and `origin-2` by ascending distance,
+    /// and `origin-3` for the label `canary=true`.
+    pub async fn add_origins(&mut self) {
+        let build_origin = |id: u16| OriginInfo {
+            id,
+            name: format!("origin-{id}"),
+            distance: u32::from(id % 3),
+            lease_s: 0,
+            operators: vec![self.connector.get_cluster().get_file().operators[0].id],
+            region: None,
+            relay_selector: (id == 3)
+                .then(|| ("canary".into(), "true".into()))
+                .into_iter()
+                .collect(),
+        };
+        let file = self.sign_next_file(|file| {
+            (file.format_version, file.max_origin_id) = (3, 3);
+            file.origins = (1..=3).map(build_origin).collect();
+        });
+        self.connector.get_chain().add_file(file).await.unwrap();
+        self.connector = self.connector.to_newest_epoch();
     }
 
     pub fn listen_as_node(&self, node: usize) -> (TcpListener, rustls::ServerConfig) {

@@ -143,8 +143,8 @@ async fn synchronize_only_own_routes() {
     wait_for_routes(&["192.0.2.0/24 10.0.0.4", "2001:db8::/32 fd00::1"]).await;
     assert_eq!(list_routes("static"), foreign_routes);
 
-    // The foreign object, one group and its three members remain.
-    wait_until(async || run_ip("nexthop show").len() == 5).await;
+    // The foreign object, a group with three members and a group with one remain.
+    wait_until(async || run_ip("nexthop show").len() == 7).await;
     assert_eq!(
         get_gateway(&run_ip("nexthop show id 4000000000")[0]),
         "10.0.0.9"

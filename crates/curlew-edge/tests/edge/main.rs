@@ -12,6 +12,7 @@ mod kernel_lag;
 mod limits;
 mod namespace;
 mod nexthop_ids;
+mod origins;
 mod pins;
 mod relay;
 mod resolver;

@@ -174,7 +174,9 @@ async fn let_host_add_route_through_covered_ipv6_gateway_again() {
     wait_for_kernel("fd00::2", "fd00::109").await;
     relay.stop().await;
 
-    run_commands(&["-6 route delete default", "-6 route flush proto 203"]);
+    run_ip("-6 route delete default");
+    curlew_edge::remove_kernel_routes(router.config.kernel.unwrap()).unwrap();
+    assert!(run_ip("-6 route show proto 203").is_empty());
     let _relay = router.start_relay().await;
     wait_for_kernel("fd00::2", "fd00::109").await;
     run_ip("route add default via fd00::1 dev v0");

@@ -483,7 +483,11 @@ async fn restore_compatibility_mode_only_if_a_relay_cleared_it() {
             std::fs::read_to_string(COMPATIBILITY_MODE_PATH).unwrap(),
             expected_mode
         );
-        assert!(run_ip("nexthop show").is_empty());
+        assert!(
+            run_ip("nexthop show")
+                .iter()
+                .all(|object| object["protocol"] == "203")
+        );
     }
 }
 

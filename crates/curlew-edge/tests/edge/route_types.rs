@@ -141,8 +141,9 @@ async fn check_weighted_routes(hide_backups: bool) {
     assert_eq!(objects.is_empty(), hide_backups);
     relay.stop().await;
     let relay = router.start_relay().await;
-    router.publish_routes(&["192.0.2.0/24 10.0.0.1"]);
-    wait_for_agreement(&relay, "192.0.2.1", "10.0.0.1").await;
+    // A discard route needs no object.
+    router.publish_routes(&["192.0.2.0/24 discard"]);
+    wait_for_agreement(&relay, "192.0.2.1", "discard").await;
     wait_for_status(&relay, "kernel_pending_count", json!(0)).await;
     assert_eq!(
         run_ip("nexthop show"),

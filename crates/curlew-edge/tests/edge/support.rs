@@ -9,7 +9,7 @@ use curlew_client::follower::{Follower, FollowerConfig};
 use curlew_edge::{Relay, RelayConfig};
 use curlew_server::ServerOptions;
 use curlew_table::{Delta, Entry, NextHop, Prefix, Record, Route};
-use curlew_types::{Adoption, ClusterFile, View};
+use curlew_types::{Adoption, View};
 
 use crate::fixture::{Fixture, Server};
 
@@ -30,16 +30,6 @@ impl Fixture {
             .iter()
             .for_each(|server| server.publisher.publish(adoption.clone()));
         adoption.view
-    }
-
-    /// Returns the signed file of the next epoch, after `edit`.
-    pub fn sign_next_file(&self, edit: impl FnOnce(&mut ClusterFile)) -> ClusterFile {
-        let cluster = self.connector.get_cluster();
-        let mut file = cluster.get_file().clone();
-        (file.epoch, file.previous_hash) = (file.epoch + 1, Some(cluster.get_hash()));
-        edit(&mut file);
-        (self.administrator_keys.iter()).for_each(|key| file.add_signature(key));
-        file
     }
 
     /// Later views are of the next epoch, whose file all servers hold.

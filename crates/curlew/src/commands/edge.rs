@@ -6,18 +6,38 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Context;
-use clap::Args;
+use clap::{Args, Subcommand};
 use curlew_client::{ClientConfig, Connector};
-use curlew_edge::{Error, KernelConfig, RelayConfig};
+use curlew_edge::{Error, KernelConfig, RelayConfig, RemovedCounts};
+use serde_json::json;
 
 use crate::exit::Failure;
 use crate::{GlobalOptions, output};
 
+#[derive(Subcommand)]
+enum EdgeCommand {
+    /// Delete the kernel routes and nexthop objects of a stopped relay; needs CAP_NET_ADMIN
+    Clean {
+        /// The relay's --kernel-table
+        #[arg(long, value_name = "ID")]
+        kernel_table: u32,
+        /// The relay's --kernel-protocol
+        #[arg(long, value_name = "N", default_value_t = KernelConfig::DEFAULT_PROTOCOL)]
+        kernel_protocol: u8,
+        /// The relay's --kernel-metric
+        #[arg(long, value_name = "N", default_value_t = KernelConfig::DEFAULT_PRIORITY)]
+        kernel_metric: u32,
+    },
+}
+
 #[derive(Args)]
+#[command(subcommand_negates_reqs = true)]
 pub struct EdgeArguments {
+    #[command(subcommand)]
+    command: Option<EdgeCommand>,
     /// Directory that holds the view across restarts
-    #[arg(long, value_name = "DIRECTORY")]
-    data_directory: PathBuf,
+    #[arg(long, value_name = "DIRECTORY", required = true)]
+    data_directory: Option<PathBuf>,
     /// Address of the unauthenticated HTTP server: lookups, status, readiness and metrics
     #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7480", value_parser = check_address)]
     listen: String,
@@ -90,10 +110,24 @@ pub(super) fn collect_labels(
 }
 
 pub fn run_edge(arguments: EdgeArguments, options: &GlobalOptions) -> anyhow::Result<()> {
+    if let Some(EdgeCommand::Clean {
+        kernel_table,
+        kernel_protocol,
+        kernel_metric,
+    }) = arguments.command
+    {
+        let config = KernelConfig {
+            protocol: kernel_protocol,
+            priority: kernel_metric,
+            ..KernelConfig::new(kernel_table)
+        };
+        return clean_kernel(config, options.json);
+    }
+    let data_directory = (arguments.data_directory).context("--data-directory is missing")?;
     output::start_logging(options.json)?;
     // The stored view and the cluster files that verify it share one directory.
     let client_config = ClientConfig {
-        state_directory: arguments.data_directory.clone(),
+        state_directory: data_directory.clone(),
         ..ClientConfig::load(options.get_config_path()?)?
     };
     let connector = Connector::from_config(&client_config, options.node)?;
@@ -104,6 +138,7 @@ pub fn run_edge(arguments: EdgeArguments, options: &GlobalOptions) -> anyhow::Re
             .transpose()?,
         max_age: Duration::from_millis(arguments.max_age_ms),
         labels: collect_labels(arguments.labels)?,
+        region: Some(client_config.region),
         probes: arguments.probe,
         kernel: arguments.kernel_table.map(|table_id| KernelConfig {
             table_id,
@@ -111,18 +146,34 @@ pub fn run_edge(arguments: EdgeArguments, options: &GlobalOptions) -> anyhow::Re
             priority: arguments.kernel_metric,
             hide_backups: arguments.kernel_hide_backups,
         }),
-        ..RelayConfig::new(connector, arguments.data_directory)
+        ..RelayConfig::new(connector, data_directory)
     };
     config.name = arguments.name.unwrap_or(config.name);
     config.follower.upstream_relays = arguments.upstream;
-    super::block_on(async {
-        curlew_edge::run_edge(config)
-            .await
-            .map_err(|error| match error {
-                Error::InvalidValue { .. } | Error::InvalidIdentity(_) => {
-                    Failure::InvalidInput.with_message(error)
-                }
-                _ => error.into(),
-            })
-    })
+    super::block_on(async { curlew_edge::run_edge(config).await.map_err(classify_error) })
+}
+
+fn clean_kernel(config: KernelConfig, json: bool) -> anyhow::Result<()> {
+    let RemovedCounts {
+        route_count,
+        object_count,
+    } = curlew_edge::remove_kernel_routes(config).map_err(classify_error)?;
+    match json {
+        true => output::print_json(
+            &json!({ "route_count": route_count, "object_count": object_count }),
+        )?,
+        false => output::print_line(format!(
+            "deleted {route_count} routes and {object_count} nexthop objects"
+        ))?,
+    }
+    Ok(())
+}
+
+fn classify_error(error: Error) -> anyhow::Error {
+    match error {
+        Error::InvalidValue { .. } | Error::InvalidIdentity(_) => {
+            Failure::InvalidInput.with_message(error)
+        }
+        _ => error.into(),
+    }
 }

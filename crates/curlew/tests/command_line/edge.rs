@@ -69,6 +69,31 @@ fn agree_with_kernel_after_announcements_withdrawals_and_restart() {
     cluster.retry_json("route add 192.0.2.0/24 --next-hop 10.0.0.3,10.0.0.1");
     cluster.retry_json("route add 198.51.100.0/24 --next-hop 10.0.0.4");
     assert_eq!(ADDRESSES.map(get_kernel_gateway), before_restart);
-    let _relay = start_relay();
+    let relay = start_relay();
     check_agreement(&cluster, ["10.0.0.3", "10.0.0.3", "10.0.0.4", "", ""]);
+
+    cluster.run_json("edge clean --kernel-table 254", 2);
+    drop(relay);
+    for arguments in [
+        "route add 203.0.113.0/24 via 10.0.0.9 proto 203 metric 7",
+        "route add 2001:db8::/32 via fd00::9 proto 203 metric 2030",
+    ] {
+        assert!(
+            Command::new("ip")
+                .args(arguments.split(' '))
+                .status()
+                .unwrap()
+                .success()
+        );
+    }
+    assert_eq!(
+        cluster.run_json("edge clean --kernel-table 254", 0)["route_count"],
+        3
+    );
+    assert_eq!(ADDRESSES.map(get_kernel_gateway), [""; 5]);
+    assert_eq!(get_kernel_gateway("203.0.113.1"), "10.0.0.9");
+    assert_eq!(
+        Command::new("ip").arg("nexthop").output().unwrap().stdout,
+        b""
+    );
 }

@@ -12,9 +12,13 @@
 //! The tail keeps the group, and so its routes, in existence. Neither operation walks a routing
 //! table. Adding a member does (`journal/301-failback-by-redirection.md`), so that comes last.
 //!
+//! A lease or a drain changes the list itself. That *detaches* its group: the members stand for
+//! nothing any more, and are deleted and redirected until each group's first has the right path.
+//!
 //! A weighted list has an ordinary multipath group instead, of only the next hops that carry traffic.
 
 use std::collections::{HashMap, HashSet};
+use std::hash::BuildHasher;
 use std::io;
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -93,7 +97,7 @@ impl Member {
         }
     }
 
-    fn new_tail(path: ForwardingPath) -> Self {
+    pub fn new_tail(path: ForwardingPath) -> Self {
         Self::new(&[], path)
     }
 
@@ -137,6 +141,32 @@ fn build_group(members: &[Member], member_ids: &[u32]) -> Nexthop {
     }
 }
 
+/// `groups` has the members of each group, and the path that its traffic should take. Returns the members
+/// to redirect, and those to delete because their groups need different paths, the leading ones first.
+fn plan_steering(groups: &[(&[u32], ForwardingPath)]) -> (Vec<(u32, ForwardingPath)>, Vec<u32>) {
+    // Deleting one of these would delete routes.
+    let last_ids: HashSet<_> = groups.iter().filter_map(|(ids, _)| ids.last()).collect();
+    let (mut deleted_ids, mut ordered_ids) = (HashSet::new(), Vec::new());
+    loop {
+        // `None` for a member whose groups disagree.
+        let mut paths = HashMap::<u32, Option<ForwardingPath>>::new();
+        for (ids, path) in groups {
+            if let Some(first_id) = ids.iter().find(|id| !deleted_ids.contains(*id)) {
+                (paths.entry(*first_id).or_insert(Some(*path))).take_if(|other| other != path);
+            }
+        }
+        let conflicts =
+            (paths.iter()).filter(|(id, path)| path.is_none() && !last_ids.contains(id));
+        let conflict_ids = Vec::from_iter(conflicts.map(|(id, _)| *id));
+        if conflict_ids.is_empty() {
+            let redirections = paths.into_iter().filter_map(|(id, path)| Some((id, path?)));
+            return (redirections.collect(), ordered_ids);
+        }
+        deleted_ids.extend(conflict_ids.iter().copied());
+        ordered_ids.extend(conflict_ids);
+    }
+}
+
 /// The relay's objects, as the kernel holds them.
 pub(super) struct Groups {
     netlink: Arc<Netlink>,
@@ -148,6 +178,8 @@ pub(super) struct Groups {
     member_ids: HashMap<Member, u32>,
     /// The ids of each group's members.
     groups: HashMap<u32, Vec<u32>>,
+    /// The groups with a member whose list has changed, until they are replaced.
+    detached_ids: HashSet<u32>,
     /// Other programs' ids in the relay's range.
     foreign_ids: HashSet<u32>,
     /// The objects of a stopped relay that has the same protocol and range. They are foreign too.
@@ -174,6 +206,7 @@ impl Groups {
             members: HashMap::new(),
             member_ids: HashMap::new(),
             groups: HashMap::new(),
+            detached_ids: HashSet::new(),
             foreign_ids: HashSet::new(),
             other_relay_ids: HashSet::new(),
             lost_ids: HashSet::new(),
@@ -240,6 +273,7 @@ impl Groups {
         let paths = self.list_active_paths(&member_ids);
         self.mirror.write().object_paths.insert(id, paths);
         self.groups.insert(id, member_ids);
+        self.detached_ids.remove(&id);
     }
 
     /// Leaves the groups `ids` and their members to the relay whose routes use them.
@@ -302,6 +336,71 @@ impl Groups {
         }
     }
 
+    /// Call it when the lists of the groups `ids` have changed, before [`Self::update_members`].
+    pub fn detach_groups(&mut self, ids: impl Iterator<Item = u32>) {
+        let mut member_ids = HashSet::new();
+        for id in ids {
+            let members = self.groups.get(&id).into_iter().flatten();
+            member_ids.extend(members.filter(|id| {
+                (self.members.get(id))
+                    .is_some_and(|member| !member.next_hops.is_empty() && member.weight.is_none())
+            }));
+            self.detached_ids.insert(id);
+        }
+        let sharing =
+            (self.groups.iter()).filter(|(_, ids)| ids.iter().any(|id| member_ids.contains(id)));
+        self.detached_ids.extend(sharing.map(|(id, _)| *id));
+        for id in member_ids {
+            if let Some(member) = self.forget_member(id) {
+                self.members.insert(id, Member::new_tail(member.path));
+            }
+        }
+    }
+
+    /// Gives the detached groups among `expected_paths` their path, as far as that changes no other
+    /// group's. Returns whether it has changed an object.
+    pub fn steer_detached_groups(
+        &mut self,
+        expected_paths: &HashMap<u32, ForwardingPath, impl BuildHasher>,
+    ) -> io::Result<bool> {
+        let find_expected = |id| {
+            expected_paths
+                .get(id)
+                .filter(|_| self.detached_ids.contains(id))
+        };
+        if !expected_paths.keys().any(|id| find_expected(id).is_some()) {
+            return Ok(false);
+        }
+        let groups = Vec::from_iter(self.groups.iter().filter_map(|(id, member_ids)| {
+            let first = self
+                .members
+                .get(&member_ids[0])
+                .filter(|first| first.weight.is_none())?;
+            Some((&member_ids[..], *find_expected(id).unwrap_or(&first.path)))
+        }));
+        let (mut redirections, deleted_ids) = plan_steering(&groups);
+        redirections.retain(|(id, path)| {
+            self.members
+                .get(id)
+                .is_some_and(|member| member.path != *path)
+        });
+        let Some(_suspension) = SuspendedCompatibilityMode::acquire(&self.netlink) else {
+            return Ok(false);
+        };
+        // In this order, no group's traffic takes a third path in between.
+        for &(id, path) in &redirections {
+            self.redirect_member(id, path)?;
+        }
+        for &id in deleted_ids.iter().rev() {
+            self.delete_object(id)?;
+        }
+        for member_ids in self.groups.values_mut() {
+            member_ids.retain(|id| self.members.contains_key(id) || self.foreign_ids.contains(id));
+        }
+        self.mirror_all_groups();
+        Ok(!redirections.is_empty() || !deleted_ids.is_empty())
+    }
+
     fn redirect_member(&mut self, id: u32, path: ForwardingPath) -> io::Result<()> {
         self.write_object(id, &Nexthop::Path(path), true)?;
         if let Some(member) = self.forget_member(id) {
@@ -310,9 +409,13 @@ impl Groups {
         Ok(())
     }
 
-    /// Returns whether group `id` has the first and all of the `expected` members, or `None` if it does not exist.
+    /// Returns whether group `id` has the first and all of the `expected` members, or `None` if it does
+    /// not exist or cannot have them: Linux does not change whether a group is weighted.
     pub fn compare_group(&self, id: u32, expected: &[Member]) -> Option<(bool, bool)> {
         let actual = Vec::from_iter(self.groups.get(&id)?.iter().map(|id| self.members.get(id)));
+        if actual[0].is_some_and(|first| first.weight.is_some() != expected[0].weight.is_some()) {
+            return None;
+        }
         let has_first = actual[0].is_some_and(|member| member.path == expected[0].path);
         Some((has_first, expected.iter().map(Some).eq(actual)))
     }
@@ -394,6 +497,7 @@ impl Groups {
     pub fn delete_object(&mut self, id: u32) -> io::Result<()> {
         self.netlink.delete_nexthop(id)?;
         self.groups.remove(&id);
+        self.detached_ids.remove(&id);
         self.mirror.write().object_paths.remove(&id);
         self.forget_member(id);
         Ok(())

@@ -1,18 +1,22 @@
 //! The distinct next-hop lists of the view, and the kernel action that all routes of a list share.
+//!
+//! A list is identified by its prefixes' candidates, which no lease or drain changes. So those move
+//! the list's traffic, and no route.
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::ops::Deref;
 use std::sync::Arc;
 
-use curlew_table::{NextHop, Prefix, Route, Table};
+use curlew_table::{NextHop, Prefix, Route};
+use curlew_types::{CandidateSet, SelectedTable, Selector};
 use foldhash::HashMap;
 
 use super::groups::{Groups, Member, list_members, list_weighted_members};
 use super::mirror::RouteMap;
 use super::status::ErrorReporter;
-use crate::relay::netlink::route::Action;
-use crate::relay::resolver::{Resolution, Resolver, is_valid_gateway};
+use crate::relay::netlink::route::{Action, ForwardingPath, SizeLimits};
+use crate::relay::resolver::{Resolution, Resolver};
 
 /// With more incomplete groups, moving their routes to new groups is faster than replacing each group.
 const MAX_REPLACED_GROUP_COUNT: usize = 64;
@@ -24,6 +28,8 @@ const MAX_LISTED_NEXT_HOP_COUNT: usize = 100;
 #[derive(Default)]
 struct List {
     route_count: usize,
+    /// The result of [`ListKey::select_route`].
+    route: Option<Route>,
     /// `None` if no next hop resolves. Such routes are not in the kernel.
     action: Option<Action>,
     /// Every gateway to which a next hop can resolve.
@@ -52,7 +58,10 @@ enum Repair {
 pub(super) struct Lists {
     pub groups: Groups,
     hide_backups: bool,
+    selector: Selector,
     lists: HashMap<ListKey, List>,
+    /// By group id, the path that the first member should have and has not.
+    misdirected_groups: HashMap<u32, ForwardingPath>,
     /// The lists whose groups must be replaced, each with whether its traffic waits for that. Those are last.
     incomplete_lists: Vec<(bool, ListKey)>,
     /// Routes whose action has changed since the last [`Self::take_changed_route_count`].
@@ -62,21 +71,34 @@ pub(super) struct Lists {
     errors: ErrorReporter,
 }
 
-/// A route without its metric, and with only the canonical next hops that the kernel allows for its
-/// prefix. `None` if it allows none.
-type ListKey = Option<Route>;
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct ListKey {
+    candidates: CandidateSet,
+    is_ipv6: bool,
+}
 
-fn get_list_key(prefix: Prefix, route: &Route) -> ListKey {
-    let valid = (route.iter_next_hops())
-        .filter(|next_hop| is_valid_gateway(prefix, &next_hop.address))
-        .map(|next_hop| NextHop {
-            address: next_hop.address.to_canonical(),
-            ..next_hop
-        });
-    if valid.clone().eq(route.iter_next_hops()) {
-        Some(route.with_metric(0))
-    } else {
-        Route::from_next_hops(&Vec::from_iter(valid), 0).ok()
+impl ListKey {
+    fn new(prefix: Prefix, candidates: CandidateSet) -> Self {
+        let is_ipv6 = prefix.get_address().is_ipv6();
+        Self {
+            candidates,
+            is_ipv6,
+        }
+    }
+
+    /// Keeps only the canonical next hops that the kernel allows for the family. `None` if it allows none.
+    fn select_route(&self, selector: &Selector) -> Option<Route> {
+        let route = selector.select_route(&self.candidates);
+        let valid = (route.iter_next_hops())
+            .map(|next_hop| NextHop {
+                address: next_hop.address.to_canonical(),
+                ..next_hop
+            })
+            .filter(|next_hop| !self.is_ipv6 || next_hop.address.is_ipv6());
+        match route.is_discard() {
+            true => Some(route.clone()),
+            false => Route::from_next_hops(&Vec::from_iter(valid), 0).ok(),
+        }
     }
 }
 
@@ -85,7 +107,9 @@ impl Lists {
         Self {
             groups,
             hide_backups,
+            selector: Selector::default(),
             lists: HashMap::default(),
+            misdirected_groups: HashMap::default(),
             incomplete_lists: Vec::new(),
             changed_route_count: 0,
             has_garbage: true,
@@ -94,45 +118,47 @@ impl Lists {
         }
     }
 
-    pub fn get_action(&self, prefix: Prefix, route: &Route) -> Option<Action> {
-        let list = self.lists.get(&get_list_key(prefix, route))?;
+    pub fn get_action(&self, prefix: Prefix, candidates: CandidateSet) -> Option<Action> {
+        let list = self.lists.get(&ListKey::new(prefix, candidates))?;
         list.action.clone()
     }
 
-    /// Adds the first view. A list adopts the group of an earlier run that only its own routes use,
-    /// so that a restart rewrites no route.
+    /// Adds the first view, and returns its number of routes. A list adopts the group of an earlier
+    /// run that only its own routes use, so that a restart rewrites no route.
     pub fn add_table(
         &mut self,
-        table: &Table,
+        table: &SelectedTable,
         installed: impl Deref<Target = RouteMap>,
         resolver: &Resolver,
-    ) {
-        let mut owners = HashMap::<u32, ListKey>::default();
-        let may_adopt = !installed.is_empty() && !self.hide_backups;
-        for (prefix, route) in table.iter_routes().take_while(|_| may_adopt) {
+    ) -> usize {
+        let (mut owners, mut route_count) = (HashMap::<u32, Option<ListKey>>::default(), 0);
+        for (prefix, candidates) in table.iter_candidates(Prefix::MIN) {
+            let key = ListKey::new(prefix, candidates);
             if let Some(Action::Object(id)) = installed.get(&prefix) {
-                let key = get_list_key(prefix, &route);
-                let owner = owners.entry(*id).or_insert_with(|| key.clone());
-                owner.take_if(|owner| Some(&*owner) != key.as_ref());
+                let owner = owners.entry(*id).or_insert_with(|| Some(key.clone()));
+                owner.take_if(|owner| *owner != key);
             }
+            self.lists.entry(key).or_default().route_count += 1;
+            route_count += 1;
         }
         // The groups write to the mirror, of which `installed` holds a lock.
         drop(installed);
-        for (id, owner) in owners {
-            if let Some(key) =
-                owner.filter(|key| self.groups.adopt_group(id, key.get_next_hops(), resolver))
+        for (id, owner) in owners.into_iter().filter(|_| !self.hide_backups) {
+            if let Some(key) = owner
+                && let Some(route) = key.select_route(&self.selector)
+                && self.groups.adopt_group(id, route.get_next_hops(), resolver)
             {
-                self.lists.entry(Some(key)).or_default().action = Some(Action::Object(id));
+                self.lists.entry(key).or_default().action = Some(Action::Object(id));
             }
         }
-        for (prefix, route) in table.iter_routes() {
-            self.add_route(prefix, &route, resolver);
-        }
         self.update_lists(resolver);
+        // The first sweep writes every route.
+        self.changed_route_count = 0;
+        route_count
     }
 
-    pub fn add_route(&mut self, prefix: Prefix, route: &Route, resolver: &Resolver) {
-        let key = get_list_key(prefix, route);
+    pub fn add_route(&mut self, prefix: Prefix, candidates: CandidateSet, resolver: &Resolver) {
+        let key = ListKey::new(prefix, candidates);
         if let Some(list) = self.lists.get_mut(&key) {
             list.route_count += 1;
         } else {
@@ -140,21 +166,40 @@ impl Lists {
         }
     }
 
-    pub fn remove_route(&mut self, prefix: Prefix, route: &Route) {
-        if let Some(list) = self.lists.get_mut(&get_list_key(prefix, route)) {
+    pub fn remove_route(&mut self, prefix: Prefix, candidates: CandidateSet) {
+        if let Some(list) = self.lists.get_mut(&ListKey::new(prefix, candidates)) {
             list.route_count -= 1;
             self.has_garbage |= list.route_count == 0;
         }
     }
 
-    /// Takes time in proportion to the number of lists, not of routes.
-    pub fn update_lists(&mut self, resolver: &Resolver) {
+    /// Returns whether the traffic of all lists follows `selector` now. Otherwise that takes the
+    /// repairs of [`Self::replace_next_group`], and a sweep.
+    pub fn change_selector(&mut self, selector: &Selector, resolver: &Resolver) -> bool {
+        if *selector == self.selector {
+            return true;
+        }
+        self.selector = selector.clone();
+        let changed =
+            (self.lists.iter()).filter(|(key, list)| key.select_route(selector) != list.route);
+        self.groups
+            .detach_groups(changed.filter_map(|(_, list)| list.get_group_id()));
+        self.update_lists(resolver)
+    }
+
+    /// Takes time in proportion to the number of lists, not of routes. Returns whether that has moved
+    /// all traffic.
+    pub fn update_lists(&mut self, resolver: &Resolver) -> bool {
+        let changed_route_count = self.changed_route_count;
         let result = self.groups.update_members(resolver);
         self.errors.check_result("delete a nexthop object", result);
-        self.incomplete_lists.clear();
-        for key in Vec::from_iter(self.lists.keys().cloned()) {
-            self.update_list(key, resolver, Repair::Defer);
+        self.compare_lists(resolver);
+        let result = self.groups.steer_detached_groups(&self.misdirected_groups);
+        if self.errors.check_result("change a nexthop object", result) != Some(false) {
+            self.compare_lists(resolver);
         }
+        let has_moved =
+            self.misdirected_groups.is_empty() && self.changed_route_count == changed_route_count;
         self.incomplete_lists.sort();
         if self.incomplete_lists.len() > MAX_REPLACED_GROUP_COUNT {
             for (_, key) in std::mem::take(&mut self.incomplete_lists) {
@@ -162,6 +207,15 @@ impl Lists {
             }
         }
         self.has_garbage = true;
+        has_moved
+    }
+
+    fn compare_lists(&mut self, resolver: &Resolver) {
+        self.incomplete_lists.clear();
+        self.misdirected_groups.clear();
+        for key in Vec::from_iter(self.lists.keys().cloned()) {
+            self.update_list(key, resolver, Repair::Defer);
+        }
     }
 
     pub fn get_incomplete_count(&self) -> usize {
@@ -175,21 +229,23 @@ impl Lists {
     }
 
     fn update_list(&mut self, key: ListKey, resolver: &Resolver, repair: Repair) -> &mut List {
-        let action = self.prepare_action(&key, resolver, repair);
+        let route = key.select_route(&self.selector);
+        let action =
+            (route.as_ref()).and_then(|route| self.prepare_action(&key, route, resolver, repair));
         let find_reason = |&next_hop| match resolver.resolve_next_hop(next_hop).resolution {
             Resolution::Unresolved(reason) => Some((next_hop, reason)),
             _ => None,
         };
-        let unresolved_next_hops = (key.iter().flat_map(Route::get_next_hops))
+        let unresolved_next_hops = (route.iter().flat_map(Route::get_next_hops))
             .filter_map(find_reason)
             .collect();
         let gateways = Vec::from_iter(
-            (key.iter().flat_map(Route::get_next_hops))
+            (route.iter().flat_map(Route::get_next_hops))
                 .flat_map(|next_hop| resolver.host.list_gateways(*next_hop)),
         );
         let list = self.lists.entry(key).or_default();
         self.has_gateway_change |= list.gateways != gateways;
-        list.gateways = gateways;
+        (list.route, list.gateways) = (route, gateways);
         if list.action != action {
             self.changed_route_count += list.route_count;
         }
@@ -201,10 +257,10 @@ impl Lists {
     fn prepare_action(
         &mut self,
         key: &ListKey,
+        route: &Route,
         resolver: &Resolver,
         repair: Repair,
     ) -> Option<Action> {
-        let route = key.as_ref()?;
         if route.is_discard() {
             return Some(Action::Discard);
         }
@@ -221,9 +277,14 @@ impl Lists {
             };
             members = if route.is_weighted() {
                 vec![Member::new_weighted(selection.next_hop, path, 1)]
-            } else if self.hide_backups || path.gateway.as_slice() == next_hops {
-                // A single neighbor has no other path to move to.
+            } else if self.hide_backups {
                 return Some(Action::Forward(Arc::new(path)));
+            } else if path.gateway.as_slice() == next_hops {
+                // A single neighbor has no other path to move to, and an object has no size limits.
+                if path.size_limits != SizeLimits::default() {
+                    return Some(Action::Forward(Arc::new(path)));
+                }
+                vec![Member::new_tail(path)]
             } else {
                 list_members(next_hops, path, resolver)
             };
@@ -243,6 +304,10 @@ impl Lists {
                 _ if is_complete => true,
                 Repair::Defer => {
                     self.incomplete_lists.push((!has_first, key.clone()));
+                    // In a weighted group, every member carries traffic.
+                    if !has_first || route.is_weighted() {
+                        self.misdirected_groups.insert(id, members[0].get_path());
+                    }
                     true
                 }
                 Repair::Replace => {

@@ -1,6 +1,7 @@
 //! Keeps a Linux routing table equal to the view, with each route's first usable next hop.
 
 mod backlog;
+mod cleanup;
 mod compatibility_mode;
 mod groups;
 mod lists;
@@ -22,6 +23,7 @@ use curlew_client::follower::{FollowerConfig, watch_source_addresses};
 use curlew_table::Prefix;
 use tokio::sync::{mpsc, watch};
 
+pub use self::cleanup::{RemovedCounts, remove_kernel_routes};
 pub(super) use self::mirror::KernelMirror;
 use self::pin_paths::StoredPins;
 use self::pins::Pins;
@@ -111,7 +113,19 @@ fn lock_nexthop_ids(config: &KernelConfig) -> Result<UnixDatagram> {
     }
 }
 
-/// Checks the permission to change routes, and starts the resolver and the synchronizer.
+/// Checks `config`, and the permission to change routes.
+fn open_netlink(config: &KernelConfig) -> Result<Netlink> {
+    config.check_values()?;
+    let unroutable_prefix = Prefix::from(IpAddr::V4(Ipv4Addr::UNSPECIFIED));
+    let netlink = Netlink::open()?;
+    delete_route(&netlink, config, unroutable_prefix).map_err(|cause| Error::Kernel {
+        table_id: config.table_id,
+        cause,
+    })?;
+    Ok(netlink)
+}
+
+/// Starts the resolver and the synchronizer.
 pub(super) async fn start_synchronizer(
     relay: &mut Relay,
     config: KernelConfig,
@@ -119,13 +133,7 @@ pub(super) async fn start_synchronizer(
     probes: &[std::net::SocketAddr],
     pin_file: Arc<StateFile<StoredPins>>,
 ) -> Result<()> {
-    config.check_values()?;
-    let unroutable_prefix = Prefix::from(IpAddr::V4(Ipv4Addr::UNSPECIFIED));
-    let netlink = Netlink::open()?;
-    delete_route(&netlink, &config, unroutable_prefix).map_err(|cause| Error::Kernel {
-        table_id: config.table_id,
-        cause,
-    })?;
+    let netlink = open_netlink(&config)?;
     let id_lock = lock_nexthop_ids(&config)?;
     let (changes, foreign_changes) = mpsc::unbounded_channel();
     let (gateway_sender, used_gateways) = watch::channel(None);

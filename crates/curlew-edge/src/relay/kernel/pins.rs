@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use curlew_client::follower::tunnel::{Egress, EncapsulatedRoutes};
 use curlew_client::follower::{SourceAddresses, list_covering_prefixes};
-use curlew_table::Table;
+use curlew_types::SelectedTable;
 use netlink_packet_route::IpProtocol;
 
 use super::mirror::RouteMap;
@@ -50,7 +50,7 @@ pub(super) struct PinInputs<'a> {
     /// The addresses of the sources that do not answer.
     pub unreachable_addresses: Vec<IpAddr>,
     /// `None` before the first view, when the routes of an earlier run may cover the sources.
-    pub table: Option<&'a Table>,
+    pub table: Option<&'a SelectedTable>,
     pub installed: &'a RouteMap,
     pub resolver: &'a Resolver,
     /// No view has arrived recently.

@@ -19,6 +19,8 @@ use crate::relay::netlink::{MAX_REQUEST_COUNT, Netlink, append_request};
 /// A replacement ignores the protocol, so a route that the relay does not hold is created exclusively.
 const CREATE_FLAGS: u16 = NLM_F_CREATE | NLM_F_EXCL;
 const REPLACE_FLAGS: u16 = NLM_F_CREATE | NLM_F_REPLACE;
+/// A call with more routes starts a second thread, which costs as much as 20 requests.
+const MAX_INLINE_ROUTE_COUNT: usize = 512;
 
 pub(super) struct Routes {
     netlink: Arc<Netlink>,
@@ -28,13 +30,15 @@ pub(super) struct Routes {
     unlisted: RouteMap,
     /// Prefixes changed since the running audit started. Its result is outdated for them.
     changed_during_audit: Option<Vec<Prefix>>,
+    /// The prefixes whose last request failed.
+    rejected_prefixes: BTreeSet<Prefix>,
     errors: ErrorReporter,
 }
 
 /// The result of a dump of the routes that have the relay's protocol.
 #[derive(Default)]
 pub(super) struct RouteListing {
-    routes: RouteMap,
+    pub routes: RouteMap,
     /// The routes that also have a dead path.
     degraded_prefixes: BTreeSet<Prefix>,
     /// The nexthop objects of the routes that have another table or priority.
@@ -72,7 +76,7 @@ pub(super) fn delete_route(
     result.or_else(|error| is_missing(&error).then_some(()).ok_or(error))
 }
 
-fn is_missing(error: &io::Error) -> bool {
+pub(super) fn is_missing(error: &io::Error) -> bool {
     error.raw_os_error() == Some(libc::ESRCH)
 }
 
@@ -90,6 +94,7 @@ impl Routes {
             mirror,
             unlisted: RouteMap::new(),
             changed_during_audit: None,
+            rejected_prefixes: BTreeSet::new(),
             errors,
         };
         routes.finish_audit(listing)?;
@@ -104,6 +109,10 @@ impl Routes {
     pub fn forget_route(&mut self, prefix: Prefix) {
         self.unlisted.remove(&prefix);
         self.set_action(prefix, None);
+    }
+
+    pub fn take_rejected_prefixes(&mut self) -> Vec<Prefix> {
+        Vec::from_iter(std::mem::take(&mut self.rejected_prefixes))
     }
 
     pub fn start_audit(&mut self) {
@@ -152,12 +161,15 @@ impl Routes {
         routes: impl IntoIterator<Item = (Prefix, Option<Action>)>,
     ) -> io::Result<usize> {
         let (mut routes, mut requests) = (routes.into_iter(), Vec::new());
-        let first = self.encode_datagram(&mut routes, &mut requests)?;
-        let netlink = Arc::clone(&self.netlink);
-        let failures = match requests.len() {
-            0 => Vec::new(),
-            1..MAX_REQUEST_COUNT => netlink.send_datagram(&first)?,
-            _ => std::thread::scope(|scope| {
+        let is_short = (routes.size_hint().1).is_some_and(|count| count <= MAX_INLINE_ROUTE_COUNT);
+        let (netlink, mut failures) = (Arc::clone(&self.netlink), Vec::new());
+        let mut first = self.encode_datagram(&mut routes, &mut requests)?;
+        while !first.is_empty() && (is_short || requests.len() < MAX_REQUEST_COUNT) {
+            failures.extend(netlink.send_datagram(&first)?);
+            first = self.encode_datagram(&mut routes, &mut requests)?;
+        }
+        if !first.is_empty() {
+            failures.extend(std::thread::scope(|scope| {
                 let (sender, datagrams) = mpsc::channel();
                 let thread = std::thread::Builder::new().spawn_scoped(scope, move || {
                     let mut failures = Vec::new();
@@ -174,13 +186,14 @@ impl Routes {
                 }
                 drop(sender);
                 (thread.join()).map_err(|_| io::Error::other("the netlink thread panicked"))?
-            })?,
-        };
+            })?);
+        }
         for (index, error) in failures {
             let (prefix, action) = &requests[index as usize];
             let result = self.recover_request(*prefix, action.as_ref(), error);
             if result.is_err() {
                 self.set_action(*prefix, None);
+                self.rejected_prefixes.insert(*prefix);
             }
             (self.errors).check_result(format_args!("write the route to {prefix}"), result);
         }

@@ -27,7 +27,7 @@ pub struct KernelStatus {
     pub unresolved_next_hops: BTreeMap<IpAddr, &'static str>,
     pub pinned_addresses: Vec<IpAddr>,
     pub error_count: u64,
-    /// The last error since the last audit, which retries every failed request.
+    /// The last error since every failed request was last tried again.
     pub last_error: Option<String>,
     logged_at: Option<Instant>,
 }

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_client::follower::{FollowerStatus, Source, SourceAddresses};
-use curlew_table::{KeyRange, Prefix, Record, Route, Table};
-use curlew_types::View;
+use curlew_table::Prefix;
+use curlew_types::{SelectedTable, View};
 use foldhash::HashMap;
 use futures::future::OptionFuture;
 use parking_lot::RwLock;
@@ -23,13 +23,16 @@ use super::pins::{PinInputs, Pins};
 use super::routes::{RouteListing, Routes, list_routes};
 use super::status::ErrorReporter;
 use crate::relay::netlink::Netlink;
+use crate::relay::netlink::ipv6_turns::Turn;
 use crate::relay::resolver::{ForeignChange, Resolver, UsedGateways};
 use crate::relay::{State, spawn_thread};
 
 /// Most routes written before the inputs are read again: about 10 ms.
 const BATCH_SIZE: usize = 4096;
-/// Interval of audits, which retry rejected routes and find changes that had no notification.
-const AUDIT_INTERVAL: Duration = Duration::from_secs(60);
+/// Interval at which rejected routes and objects are tried again.
+const RETRY_INTERVAL: Duration = Duration::from_secs(60);
+/// Longest wait for a dump's turn to end before the inputs are read again.
+const TURN_TIMEOUT: Duration = Duration::from_millis(10);
 const AUDIT_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Time without a view after which the pins leave failed gateways. It exceeds a change of source.
 const STALL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -41,9 +44,7 @@ const TRIAL_DURATION: Duration = Duration::from_secs(10);
 
 /// A pass over the whole table, in key order, that writes each route that differs from the kernel's.
 struct Sweep {
-    remainder: KeyRange,
-    /// The lower bound of the prefixes in `remainder`.
-    start: Bound<Prefix>,
+    next_prefix: Prefix,
     request: SweepRequest,
 }
 
@@ -60,7 +61,7 @@ pub(super) struct Synchronizer {
     state: Arc<State>,
     errors: ErrorReporter,
     /// Until the first view, the routes of the previous run keep forwarding.
-    table: Option<Table>,
+    table: Option<SelectedTable>,
     resolver: Resolver,
     sources: SourceAddresses,
     /// As of the last computation of the pins.
@@ -75,9 +76,13 @@ pub(super) struct Synchronizer {
     sweep: Option<Sweep>,
     /// Restarting the running sweep instead would starve the end of the table while a link flaps.
     next_sweep: Option<SweepRequest>,
+    /// Of the views whose leases or drains take effect only once the groups are repaired.
+    repair_tokens: Vec<ViewToken>,
     is_stalled: bool,
     audit: Option<oneshot::Receiver<io::Result<RouteListing>>>,
-    audit_at: Instant,
+    /// Set after a change that may have altered routes without a notification.
+    audit_at: Option<Instant>,
+    retry_at: Instant,
 }
 
 impl Synchronizer {
@@ -108,9 +113,11 @@ impl Synchronizer {
             backlog: Backlog::default(),
             sweep: None,
             next_sweep: None,
+            repair_tokens: Vec::new(),
             is_stalled: false,
             audit: None,
-            audit_at: Instant::now() + AUDIT_INTERVAL,
+            audit_at: None,
+            retry_at: Instant::now() + RETRY_INTERVAL,
         })
     }
 
@@ -120,7 +127,7 @@ impl Synchronizer {
         mut sources: watch::Receiver<SourceAddresses>,
         used_gateways: watch::Sender<UsedGateways>,
     ) -> io::Result<()> {
-        let mut views = self.state.views.subscribe();
+        let mut views = self.state.selection.subscribe();
         let mut resolvers = self.state.resolver.subscribe();
         views.mark_changed();
         let resolver = resolvers.borrow_and_update().clone();
@@ -129,6 +136,7 @@ impl Synchronizer {
         let mut statuses = self.state.follower_status.clone();
         let (mut changes, mut stalled_at) = (Vec::new(), Instant::now() + STALL_TIMEOUT);
         let (mut rotate_at, mut pin_gateways) = (Instant::now() + ROTATION_INTERVAL, Vec::new());
+        let mut turn = None;
         loop {
             let mut is_input = true;
             tokio::select! {
@@ -142,13 +150,14 @@ impl Synchronizer {
                 Ok(()) = sources.changed() => self.sources = sources.borrow_and_update().clone(),
                 true = wait_for_other_source(&mut statuses, &self.subscribed_source) => {}
                 Some(result) = OptionFuture::from(self.audit.as_mut()) => self.finish_audit(result.map_err(io::Error::other)?)?,
-                () = sleep_until(self.audit_at), if self.audit.is_none() => self.start_audit()?,
+                Some(()) = OptionFuture::from(self.audit_at.map(sleep_until)), if self.audit.is_none() => self.start_audit()?,
+                () = sleep_until(self.retry_at) => self.retry_requests(),
                 Ok(()) = views.changed() => {
                     (self.is_stalled, stalled_at) = (false, Instant::now() + STALL_TIMEOUT);
                     rotate_at = Instant::now() + ROTATION_INTERVAL;
                     self.pins.end_trial();
                     let view = views.borrow_and_update().clone();
-                    view.iter().for_each(|view| self.change_view(view));
+                    view.iter().for_each(|(view, table)| self.change_view(view, table));
                 }
                 () = sleep_until(stalled_at), if !self.is_stalled => self.is_stalled = true,
                 () = sleep_until(rotate_at) => {
@@ -162,11 +171,15 @@ impl Synchronizer {
                 self.write_pins()?;
             }
             if self.has_work() {
-                self.write_next_batch()?;
+                turn = turn.or_else(|| Turn::try_acquire(TURN_TIMEOUT));
+                if turn.is_some() {
+                    self.write_next_batch()?;
+                }
                 if !self.has_work() {
                     self.write_pins()?;
                 }
             }
+            turn.take_if(|turn| turn.is_over() || !self.has_work());
             let previous =
                 std::mem::replace(&mut pin_gateways, self.pins.list_gateways(&self.resolver));
             if self.table.is_some()
@@ -185,14 +198,14 @@ impl Synchronizer {
                 self.routes.forget_route(prefix);
                 self.backlog.add_write(vec![prefix], ViewToken::default());
             }
-            ForeignChange::AnyRoute => self.audit_at = Instant::now(),
+            ForeignChange::AnyRoute => self.audit_at = Some(Instant::now()),
         }
     }
 
     fn load_objects(&mut self) {
         let result = self.lists.groups.load_objects();
         if (self.errors.check_result("list the nexthop objects", result)).is_none() {
-            self.audit_at = self.audit_at.min(Instant::now() + AUDIT_RETRY_DELAY);
+            self.retry_at = self.retry_at.min(Instant::now() + AUDIT_RETRY_DELAY);
         }
     }
 
@@ -206,34 +219,43 @@ impl Synchronizer {
         self.lists.update_lists(&self.resolver);
     }
 
-    fn change_view(&mut self, view: &View) {
-        let table = view.get_table();
+    fn change_view(&mut self, view: &View, table: &SelectedTable) {
         let token = self.backlog.add_view(view.get_certificate().clone());
+        let entry_count = table.get_table().get_entry_count();
+        // This moves the traffic of a drained or expired origin, so it precedes all work per prefix.
+        if !self
+            .lists
+            .change_selector(table.get_selector(), &self.resolver)
+        {
+            self.repair_tokens.push(token.clone());
+        }
         let Some(previous) = self.table.replace(table.clone()) else {
             let installed = self.routes.get_installed();
-            let route_count = table.get_route_count().abs_diff(installed.len());
-            self.lists.add_table(table, installed, &self.resolver);
-            return self.request_sweep(route_count, [token]);
+            let installed_count = installed.len();
+            let route_count = self.lists.add_table(table, installed, &self.resolver);
+            return self.request_sweep(route_count.abs_diff(installed_count), [token]);
         };
         let mut writes = HashMap::<_, Vec<Prefix>>::default();
-        for prefix in table.list_changed_prefixes(&previous) {
-            let entry = table.get_entry(&prefix);
-            if let Some(route) = entry.as_ref().and_then(|entry| entry.route.as_ref()) {
-                self.lists.add_route(prefix, route, &self.resolver);
+        for prefix in table.list_changed_candidates(&previous) {
+            if let Some(candidates) = table.get_candidates(&prefix) {
+                self.lists.add_route(prefix, candidates, &self.resolver);
             }
-            if let Some(route) = get_route(&previous, prefix) {
-                self.lists.remove_route(prefix, &route);
+            if let Some(candidates) = previous.get_candidates(&prefix) {
+                self.lists.remove_route(prefix, candidates);
             }
-            let write_id = entry.map(|entry| (entry.operator_id, entry.version));
+            let entries = table.get_table().list_candidates(&prefix).into_iter();
+            let write_id = entries
+                .map(|(_, entry)| (entry.version, entry.operator_id))
+                .max();
             writes.entry(write_id).or_default().push(prefix);
         }
         for prefixes in writes.into_values() {
             self.backlog.add_write(prefixes, token.clone());
         }
         // While updates outrun the kernel, a sweep bounds the backlog's memory.
-        if self.backlog.get_prefix_count() > 2 * table.get_entry_count() + BATCH_SIZE {
+        if self.backlog.get_prefix_count() > 2 * entry_count + BATCH_SIZE {
             let tokens = self.backlog.clear_writes();
-            self.request_sweep(table.get_route_count(), tokens);
+            self.request_sweep(entry_count, tokens);
         }
     }
 
@@ -243,9 +265,18 @@ impl Synchronizer {
         request.tokens.extend(tokens);
     }
 
+    fn retry_requests(&mut self) {
+        self.retry_at = Instant::now() + RETRY_INTERVAL;
+        if self.state.kernel_status.lock().last_error.take().is_some() {
+            (self.backlog).add_write(self.routes.take_rejected_prefixes(), ViewToken::default());
+            self.load_objects();
+            self.lists.update_lists(&self.resolver);
+        }
+    }
+
     fn start_audit(&mut self) -> io::Result<()> {
         let config = self.config;
-        self.audit_at = Instant::now() + AUDIT_INTERVAL;
+        self.audit_at = None;
         self.routes.start_audit();
         self.audit = Some(spawn_thread("kernel-audit", async move || {
             list_routes(config, config.table_id)
@@ -257,7 +288,7 @@ impl Synchronizer {
         (self.audit, self.state.kernel_status.lock().last_error) = (None, None);
         match self.errors.check_result("list the routes", result) {
             Some(listed) => self.routes.finish_audit(listed)?,
-            None => self.audit_at = Instant::now() + AUDIT_RETRY_DELAY,
+            None => self.audit_at = Some(Instant::now() + AUDIT_RETRY_DELAY),
         }
         self.load_objects();
         self.lists.update_lists(&self.resolver);
@@ -299,6 +330,7 @@ impl Synchronizer {
         self.backlog.get_prefix_count() > 0
             || self.sweep.is_some()
             || self.next_sweep.is_some()
+            || !self.repair_tokens.is_empty()
             || self.lists.get_incomplete_count() > 0
     }
 
@@ -309,13 +341,17 @@ impl Synchronizer {
         if let route_count @ 1.. = self.lists.take_changed_route_count() {
             self.request_sweep(route_count, None);
         }
+        if self.lists.get_incomplete_count() == 0 && !self.repair_tokens.is_empty() {
+            let tokens = std::mem::take(&mut self.repair_tokens);
+            self.request_sweep(0, tokens);
+        }
         let routes = (self.backlog.take_prefixes(BATCH_SIZE).into_iter())
             .filter(|prefix| !self.pinned_routes.contains_key(prefix))
             .map(|prefix| {
-                let route = get_route(&table, prefix);
+                let candidates = table.get_candidates(&prefix);
                 (
                     prefix,
-                    route.and_then(|route| self.lists.get_action(prefix, &route)),
+                    candidates.and_then(|set| self.lists.get_action(prefix, set)),
                 )
             });
         self.routes.write_routes(routes)?;
@@ -326,48 +362,41 @@ impl Synchronizer {
         Ok(())
     }
 
-    fn advance_sweep(&mut self, table: &Table) -> io::Result<()> {
+    fn advance_sweep(&mut self, table: &SelectedTable) -> io::Result<()> {
         let start_sweep = || {
             Some(Sweep {
-                remainder: KeyRange::FULL,
-                start: Bound::Unbounded,
+                next_prefix: Prefix::MIN,
                 request: self.next_sweep.take()?,
             })
         };
         let Some(mut sweep) = self.sweep.take().or_else(start_sweep) else {
             return Ok(());
         };
-        let (records, remainder) = table.read_range(sweep.remainder, BATCH_SIZE);
-        let (mut expected, mut last_prefix) = (Vec::new(), None);
-        let routes = records.iter().filter_map(|record| {
-            let Record::Route(prefix, entry) = record else {
-                return None;
-            };
-            last_prefix = Some(prefix);
-            let action = self.lists.get_action(prefix, &entry.route?)?;
+        let (mut remainder, mut expected) = (table.iter_candidates(sweep.next_prefix), Vec::new());
+        let routes = (remainder.by_ref().take(BATCH_SIZE)).filter_map(|(prefix, candidates)| {
+            let action = self.lists.get_action(prefix, candidates)?;
             expected.push(prefix);
             (!self.pinned_routes.contains_key(&prefix)).then_some((prefix, Some(action)))
         });
         let mut written_count = self.routes.write_routes(routes)?;
 
-        let end = remainder.map_or(Some(Bound::Unbounded), |_| last_prefix.map(Bound::Included));
-        let routes = self.routes.get_installed();
-        let installed = end.map(|end| routes.range((sweep.start, end)));
-        let mut expected = expected.iter().peekable();
-        let deletions = installed.into_iter().flatten().filter(|(prefix, _)| {
-            while expected.next_if(|other| other < prefix).is_some() {}
-            expected.peek() != Some(prefix) && !self.pinned_routes.contains_key(prefix)
-        });
+        let next_prefix = remainder.next().map(|(prefix, _)| prefix);
+        let end = next_prefix.map_or(Bound::Unbounded, Bound::Excluded);
+        let (routes, mut expected) = (self.routes.get_installed(), expected.iter().peekable());
+        let deletions =
+            (routes.range((Bound::Included(sweep.next_prefix), end))).filter(|(prefix, _)| {
+                while expected.next_if(|other| other < prefix).is_some() {}
+                expected.peek() != Some(prefix) && !self.pinned_routes.contains_key(prefix)
+            });
         let deletions = Vec::from_iter(deletions.map(|(prefix, _)| (*prefix, None)));
         drop(routes);
         written_count += self.routes.write_routes(deletions)?;
 
         let changed_route_count = &mut sweep.request.changed_route_count;
         *changed_route_count = changed_route_count.saturating_sub(written_count);
-        self.sweep = remainder.map(|remainder| Sweep {
-            remainder,
-            start: last_prefix.map_or(sweep.start, Bound::Excluded),
-            request: sweep.request,
+        self.sweep = next_prefix.map(|next_prefix| Sweep {
+            next_prefix,
+            ..sweep
         });
         Ok(())
     }
@@ -396,8 +425,4 @@ async fn wait_for_other_source(
     source: &Option<Source>,
 ) -> bool {
     (statuses.wait_for(|status| status.source != *source).await).is_ok()
-}
-
-fn get_route(table: &Table, prefix: Prefix) -> Option<Route> {
-    table.get_entry(&prefix)?.route
 }

@@ -1,5 +1,6 @@
 //! A routing netlink socket. The kernel does a request's work inside `send`, so calls block.
 
+pub mod ipv6_turns;
 pub mod neighbor;
 pub mod nexthop;
 pub mod route;

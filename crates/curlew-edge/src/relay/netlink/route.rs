@@ -17,6 +17,7 @@ use netlink_packet_route::route::{
 };
 use netlink_packet_route::{AddressFamily, RouteNetlinkMessage};
 
+use super::ipv6_turns::Turn;
 use super::{RawMessage, dump_objects, parse_message};
 use crate::KernelConfig;
 
@@ -197,7 +198,14 @@ pub fn dump_routes<T>(
         request.header.address_family = family;
         request.header.protocol = protocol.into();
         request.attributes.push(RouteAttribute::Table(table_id));
-        match dump_objects(RouteNetlinkMessage::GetRoute(request), &mut parse) {
+        let mut turn = (family == AddressFamily::Inet6).then(Turn::acquire);
+        let parse_in_turn = |message: &RawMessage| {
+            if turn.take_if(|turn| turn.is_over()).is_some() {
+                turn = Some(Turn::acquire());
+            }
+            parse(message)
+        };
+        match dump_objects(RouteNetlinkMessage::GetRoute(request), parse_in_turn) {
             // A table exists from its first route on.
             Err(error) if error.kind() == io::ErrorKind::NotFound => {}
             result => routes.append(&mut result?),

@@ -163,6 +163,6 @@ impl Resolver {
 }
 
 /// Linux has no IPv6 route through an IPv4 gateway.
-pub(super) fn is_valid_gateway(prefix: Prefix, gateway: &IpAddr) -> bool {
+fn is_valid_gateway(prefix: Prefix, gateway: &IpAddr) -> bool {
     prefix.get_address().is_ipv4() || gateway.to_canonical().is_ipv6()
 }

@@ -1,4 +1,4 @@
-//! Lists the host's routes again, since some changes have no notification. That takes seconds beside
+//! Lists the host's routes again after a change that has no notification. That takes seconds beside
 //! millions of routes, so it runs on its own thread while the notifications go on.
 
 use std::io;
@@ -12,13 +12,12 @@ use super::host_routes::{HostRoutes, RouteChange};
 use crate::relay::netlink::route::KernelRoute;
 use crate::relay::spawn_thread;
 
-const AUDIT_INTERVAL: Duration = Duration::from_secs(60);
 /// Pause after a dump that has failed, or that needs a confirmation.
 const REPEAT_DELAY: Duration = Duration::from_millis(100);
 
 pub struct RouteAudit {
     own_protocol: u8,
-    due_at: Instant,
+    due_at: Option<Instant>,
     dump: Option<oneshot::Receiver<io::Result<HostRoutes>>>,
     /// Whether the next dump, and whether the running one, follows a silent change.
     is_next_requested: bool,
@@ -32,7 +31,7 @@ impl RouteAudit {
     pub fn new(own_protocol: u8) -> Self {
         Self {
             own_protocol,
-            due_at: Instant::now(),
+            due_at: Some(Instant::now()),
             dump: None,
             is_next_requested: false,
             is_requested: false,
@@ -42,7 +41,7 @@ impl RouteAudit {
 
     /// A running dump may be outdated, so another follows it.
     pub fn request_dump(&mut self) {
-        (self.due_at, self.is_next_requested) = (Instant::now(), true);
+        (self.due_at, self.is_next_requested) = (Some(Instant::now()), true);
     }
 
     pub fn record_change(&mut self, change: RouteChange, route: KernelRoute) {
@@ -57,7 +56,7 @@ impl RouteAudit {
             let result = self.wait_for_dump(host).await;
             self.dump = None;
             let changes = std::mem::take(&mut self.changes);
-            let repeat_at = self.due_at.min(Instant::now() + REPEAT_DELAY);
+            let repeat_at = self.due_at.or(Some(Instant::now() + REPEAT_DELAY));
             match result {
                 Ok(mut routes) => {
                     for (change, route) in changes {
@@ -80,8 +79,11 @@ impl RouteAudit {
         let dump = match &mut self.dump {
             Some(dump) => dump,
             absent => {
-                sleep_until(self.due_at).await;
-                self.due_at = Instant::now() + AUDIT_INTERVAL;
+                match self.due_at {
+                    Some(due_at) => sleep_until(due_at).await,
+                    None => std::future::pending().await,
+                }
+                self.due_at = None;
                 self.is_requested = std::mem::take(&mut self.is_next_requested);
                 let (table_ids, own_protocol) =
                     (host.iter_table_ids().collect(), self.own_protocol);

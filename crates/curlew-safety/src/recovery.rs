@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use curlew_table::{Delta, Table};
+use curlew_table::{Delta, Table, TableLoader};
 use curlew_types::{
     Cluster, CompressedChange, Hash, Header, Height, RequestId, View, WireCertificate, WireRequest,
     verify_certificate, verify_requests, verify_term_certificate,
@@ -12,8 +12,8 @@ use indexmap::IndexMap;
 use crate::durable::{Checkpoint, Decided, DurableState, LogRecord, LoggedChange, RateLimitState};
 use crate::recent_adoptions::RecentAdoptions;
 
-/// Recovery joins this many table records at once, since a large join hashes less per record.
-const RECOVERY_JOIN_RECORD_COUNT: usize = 500_000;
+/// The requests of the log are sorted in runs of this many table records.
+const RUN_RECORD_COUNT: usize = 500_000;
 /// A request without its updates takes about the memory of this many records.
 const REQUEST_OVERHEAD_RECORD_COUNT: usize = 4;
 
@@ -25,6 +25,8 @@ pub enum RecoveryError {
     #[error("the log's cluster_hash is {actual}, expected {expected} from the cluster file")]
     OtherCluster { actual: Hash, expected: Hash },
     #[error(transparent)]
+    Snapshot(curlew_table::Error),
+    #[error(transparent)]
     Decoding(#[from] curlew_table::Error),
     #[error(transparent)]
     Verification(#[from] curlew_types::Error),
@@ -34,7 +36,7 @@ pub enum RecoveryError {
 /// checkpoint's to the last adoption's, since join is idempotent.
 pub struct Recovery {
     cluster: Arc<Cluster>,
-    table: Table,
+    loader: TableLoader,
     unjoined_requests: Vec<WireRequest>,
     unjoined_record_count: usize,
     pending: IndexMap<RequestId, WireRequest>,
@@ -46,10 +48,10 @@ pub struct Recovery {
 }
 
 impl Recovery {
-    pub fn new(cluster: Arc<Cluster>, snapshot: Table) -> Self {
+    pub fn new(cluster: Arc<Cluster>, snapshot: TableLoader) -> Self {
         Self {
             cluster,
-            table: snapshot,
+            loader: snapshot,
             unjoined_requests: Vec::new(),
             unjoined_record_count: 0,
             pending: IndexMap::new(),
@@ -103,9 +105,7 @@ impl Recovery {
             (LogRecord::Evidence(evidence), Some(state)) => state.evidence.push(*evidence),
             (LogRecord::RateLimits(rate_limits), Some(_)) => self.rate_limits = rate_limits,
             (LogRecord::Seal, Some(state)) => state.is_sealed = true,
-            (LogRecord::StartingTable(delta), Some(_)) => {
-                self.table = self.table.join_delta(&delta)
-            }
+            (LogRecord::StartingTable(delta), Some(_)) => self.add_delta(delta)?,
             (
                 LogRecord::Epoch {
                     cluster_hash,
@@ -115,11 +115,12 @@ impl Recovery {
                 Some(previous),
             ) => {
                 let certificate = previous.certificate.take().filter(|_| !previous.is_lost);
-                self.join_requests();
+                let table = self.load_table()?;
+                let next_table = change.apply(table);
+                let previous_table = std::mem::replace(table, next_table);
                 if let Some(certificate) = certificate {
-                    self.previous_view = Some((certificate, self.table.clone()));
+                    self.previous_view = Some((certificate, previous_table));
                 }
-                self.table = change.apply(&self.table);
                 self.recent_adoptions = RecentAdoptions::default();
                 let state = DurableState {
                     cluster_hash,
@@ -151,19 +152,19 @@ impl Recovery {
                         request.get_update_count() + REQUEST_OVERHEAD_RECORD_COUNT;
                     self.unjoined_requests.push(request.clone());
                 }
-                if self.unjoined_record_count >= RECOVERY_JOIN_RECORD_COUNT {
-                    self.join_requests();
+                if self.unjoined_record_count >= RUN_RECORD_COUNT {
+                    self.add_requests()?;
                 }
                 Some((requests, None))
             }
             LoggedChange::Delta(delta) => {
-                self.table = self.table.join_delta(&delta);
+                self.add_delta(delta.clone())?;
                 Some((Vec::new(), Some(delta)))
             }
             LoggedChange::Compressed(parts) => {
                 for bytes in parts.iter() {
                     let part = Delta::decode(bytes, CompressedChange::PART_RECORD_COUNT)?;
-                    self.table = self.table.join_delta(&part);
+                    self.add_delta(Arc::new(part))?;
                 }
                 None
             }
@@ -177,24 +178,38 @@ impl Recovery {
         Ok(())
     }
 
-    fn join_requests(&mut self) {
+    fn add_delta(&mut self, delta: Arc<Delta>) -> Result<(), RecoveryError> {
+        (self.loader.add_delta(delta)).map_err(RecoveryError::Snapshot)
+    }
+
+    fn add_requests(&mut self) -> Result<(), RecoveryError> {
         let requests = std::mem::take(&mut self.unjoined_requests);
-        self.table
-            .extend(requests.iter().flat_map(WireRequest::iter_records));
         self.unjoined_record_count = 0;
+        let record_count = requests.iter().map(WireRequest::get_update_count).sum();
+        let sort_records = move || {
+            requests
+                .iter()
+                .flat_map(WireRequest::iter_records)
+                .collect()
+        };
+        (self.loader.add_unsorted(record_count, sort_records)).map_err(RecoveryError::Snapshot)
+    }
+
+    fn load_table(&mut self) -> Result<&mut Table, RecoveryError> {
+        self.add_requests()?;
+        self.loader.load_table().map_err(RecoveryError::Snapshot)
     }
 
     /// Verifies the replayed state: the table's root, and every signature. The state may be of
     /// an earlier epoch than the cluster's.
     pub fn finish(mut self) -> Result<DurableState, RecoveryError> {
-        self.join_requests();
+        let table = std::mem::take(self.load_table()?);
         let state = self.state.ok_or(RecoveryError::MissingCheckpoint)?;
         let cluster = self.cluster.select_epoch(state.cluster_hash);
         let (actual, expected) = (state.cluster_hash, cluster.get_hash());
         if actual != expected {
             return Err(RecoveryError::OtherCluster { actual, expected });
         }
-        let table = self.table;
         let pending = self
             .pending
             .into_values()

@@ -46,6 +46,7 @@ impl From<RecoveryError> for LoadError {
     fn from(error: RecoveryError) -> Self {
         match error {
             RecoveryError::OtherCluster { .. } => Self::Fatal(Error::OtherCluster(Box::new(error))),
+            RecoveryError::Snapshot(_) => Self::new_undecodable(SNAPSHOT_FILE_NAME, error),
             _ => Self::Damaged(error.to_string()),
         }
     }
@@ -76,10 +77,10 @@ pub(super) fn load_files(disk: &dyn Disk, cluster: &Arc<Cluster>) -> Result<Load
     disk.sync_directory()?;
     let mut snapshot = read_required(disk, SNAPSHOT_FILE_NAME)?;
     let is_upgraded = upgrade_header(&mut snapshot);
-    let (first_id, table) = decode_snapshot(&snapshot)?;
+    let (first_id, loader) = decode_snapshot(&snapshot)?;
     let upgraded_snapshot = is_upgraded.then_some(snapshot);
     let mut replay = Replay {
-        recovery: Recovery::new(cluster.clone(), table),
+        recovery: Recovery::new(cluster.clone(), loader),
         next_batch_index: None,
     };
     let first = replay.apply_segment(disk, first_id)?;

@@ -6,7 +6,7 @@
 use std::io;
 use std::sync::Arc;
 
-use curlew_table::{Delta, KeyRange, Table};
+use curlew_table::{KeyRange, TableLoader};
 use curlew_types::frame::{FileFormat, Framing, HeaderError, Tail};
 use curlew_types::{Height, View};
 
@@ -59,7 +59,7 @@ pub(super) fn upgrade_header(bytes: &mut [u8]) -> bool {
 }
 
 /// A missing chunk is not detected here, but by the root check after replay.
-pub(super) fn decode_snapshot(bytes: &[u8]) -> Result<(SegmentId, Table), LoadError> {
+pub(super) fn decode_snapshot(bytes: &[u8]) -> Result<(SegmentId, TableLoader), LoadError> {
     let frames = FORMAT.strip_header(bytes).map_err(|error| match error {
         HeaderError::Damaged { .. } => LoadError::new_damaged(SNAPSHOT_FILE_NAME, error),
         HeaderError::UnknownVersion { .. } => LoadError::Fatal(Error::UnknownVersion(error)),
@@ -73,13 +73,9 @@ pub(super) fn decode_snapshot(bytes: &[u8]) -> Result<(SegmentId, Table), LoadEr
     };
     let segment_id = borsh::from_slice(preamble)
         .map_err(|error| LoadError::new_undecodable(SNAPSHOT_FILE_NAME, error))?;
-    let mut table = Table::default();
-    for chunk in chunks {
-        let delta = Delta::decode(chunk, MAX_CHUNK_RECORD_COUNT)
-            .map_err(|error| LoadError::new_undecodable(SNAPSHOT_FILE_NAME, error))?;
-        table = table.join_delta(&delta);
-    }
-    Ok((segment_id, table))
+    let loader = TableLoader::from_snapshot(chunks, MAX_CHUNK_RECORD_COUNT)
+        .map_err(|error| LoadError::new_undecodable(SNAPSHOT_FILE_NAME, error))?;
+    Ok((segment_id, loader))
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -5,6 +5,7 @@
 
 use crate::key::Key;
 use crate::node::Node;
+use crate::{RecordKey, Table};
 
 const CACHE_LINE_BYTES: usize = 64;
 /// The paths of this many keys fit in a level 2 cache.
@@ -45,5 +46,15 @@ pub(crate) fn prefetch_paths(root: &Node, keys: &[Key]) {
             }
             None => false,
         });
+    }
+}
+
+impl Table {
+    /// Speeds up lookups and proofs of `keys` that follow soon, by overlapping their cache misses.
+    pub fn prefetch_records(&self, keys: impl IntoIterator<Item = RecordKey>) {
+        let keys = Vec::from_iter(keys.into_iter().map(|key| Key::from_record_key(&key)));
+        for keys in keys.chunks(MAX_PREFETCH_KEY_COUNT) {
+            prefetch_paths(self.get_root_node(), keys);
+        }
     }
 }

@@ -54,9 +54,9 @@ pub use proposal::{SignedProposal, compute_batch_hash};
 pub use receipt::{Outcome, ProvenUpdates, Receipt, VerifiedReceipt};
 pub use request::{
     Author, ControlUpdate, MAX_REQUEST_BYTES, MAX_REQUEST_UPDATE_COUNT, Request, WireRequest,
-    remove_redundant_requests, sign_boot_request, sign_control_request, sign_control_request_with,
-    sign_origin_request, sign_request, sign_request_with, sign_tick_request,
-    verify_pending_requests, verify_request, verify_requests,
+    prefetch_requests, remove_redundant_requests, sign_boot_request, sign_control_request,
+    sign_control_request_with, sign_origin_request, sign_request, sign_request_with,
+    sign_tick_request, verify_pending_requests, verify_request, verify_requests,
 };
 pub use selection::{
     Availability, CandidateSet, CandidateState, Explanation, OriginState, OriginStates,

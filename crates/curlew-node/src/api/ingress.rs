@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use curlew_protocol::{Event, Refusal};
 use curlew_rpc::proto::SubmitStreamResponse;
 use curlew_server::ConnectionId;
-use curlew_types::{DELTA, Request, RequestId, View, WireRequest};
+use curlew_types::{DELTA, Request, RequestId, View, WireRequest, prefetch_requests};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
@@ -269,13 +269,17 @@ impl Ingress {
             view.as_ref()
                 .is_some_and(|view| request.is_dominated_by(view.get_table()))
         };
-        let (mut refusals, mut decided, mut groups) = (Vec::new(), Vec::new(), Vec::new());
-        for submission in batch {
-            let mut group = decode_submission(submission, &mut refusals);
-            // A decided request takes no capacity, or anyone who holds a receipt could replay its
-            // request to exhaust the operator's share and rate limit.
+        let (mut refusals, mut decided) = (Vec::new(), Vec::new());
+        let decode_group = |submission| decode_submission(submission, &mut refusals);
+        let mut groups = Vec::from_iter(batch.into_iter().map(decode_group));
+        if let Some(view) = &view {
+            let requests = groups.iter().flatten().map(|candidate| &candidate.request);
+            prefetch_requests(view.get_table(), requests);
+        }
+        // A decided request takes no capacity, or anyone who holds a receipt could replay its
+        // request to exhaust the operator's share and rate limit.
+        for group in &mut groups {
             decided.extend(group.extract_if(.., |candidate| is_decided(&candidate.request)));
-            groups.push(group);
         }
 
         // Each message is tested alone, so forged requests displace none of another call.

@@ -161,7 +161,7 @@ fn is_ready(member: Option<&Shared>, service: &str) -> Option<bool> {
 
 /// Returns the canonical bytes of `value`.
 fn encode_field(value: &impl borsh::BorshSerialize) -> Bytes {
-    borsh::to_vec(value)
-        .expect("writing to a Vec cannot fail")
-        .into()
+    let mut bytes = Vec::with_capacity(borsh::object_length(value).unwrap_or_default());
+    (value.serialize(&mut bytes)).expect("writing to a Vec cannot fail");
+    bytes.into()
 }

@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use curlew_rpc::proto::{SubmitStreamResponse, TaggedBytes, TaggedRefusal, split_into_messages};
 use curlew_server::{Caller, Charge, ConnectionId, ViewPublisher};
-use curlew_types::{View, WireRequest};
+use curlew_types::{View, WireRequest, prefetch_requests};
 use prost::Message;
 use tokio::sync::mpsc;
 use tonic::{Code, Status};
@@ -103,6 +103,10 @@ pub(super) fn send_receipts(
     mut requests: Vec<(Waiter, WireRequest)>,
 ) {
     let certificate = encode_field(view.get_certificate().as_wire());
+    prefetch_requests(
+        view.get_table(),
+        requests.iter().map(|(_, request)| request),
+    );
     let build_proof = |(waiter, request): &(Waiter, WireRequest)| {
         let proof = request.build_proof(view.get_table());
         TaggedBytes {

@@ -11,7 +11,7 @@ use std::ops::Deref;
 
 pub use self::control::ControlUpdate;
 pub use self::redundancy::remove_redundant_requests;
-use curlew_table::{BootRecord, DEFAULT_ORIGIN_ID, OriginId, Update, check_next_hop};
+use curlew_table::{BootRecord, DEFAULT_ORIGIN_ID, OriginId, Table, Update, check_next_hop};
 use wire::Kind;
 pub use wire::{Author, MAX_REQUEST_BYTES, MAX_REQUEST_UPDATE_COUNT, WireRequest};
 
@@ -169,6 +169,12 @@ pub fn verify_pending_requests(
     table_epoch: u64,
 ) -> Result<()> {
     check_requests(requests, cluster, cluster.select_epoch_number(table_epoch))
+}
+
+/// Prepares `table` for lookups or proofs of small `requests`, by prefetching the first key of each.
+pub fn prefetch_requests<'a>(table: &Table, requests: impl IntoIterator<Item = &'a WireRequest>) {
+    let get_first_key = |request: &WireRequest| Some(request.iter_records().next()?.get_key());
+    table.prefetch_records(requests.into_iter().filter_map(get_first_key));
 }
 
 fn check_requests(

@@ -8,8 +8,8 @@ use curlew_storage::files;
 use curlew_table::{Prefix, Table};
 use curlew_types::genesis::{DEFAULT_MAX_ENTRY_COUNT, DEFAULT_MAX_UPDATES_PER_SECOND};
 use curlew_types::{
-    CLUSTER_FORMAT_VERSION, Cluster, ClusterFile, DEFAULT_CLUSTER_FORMAT_VERSION, FileChange, Hash,
-    NodeInfo, NodePublicKeys, OperatorInfo, PrefixLengths, deal_beacon, parse_toml,
+    CLUSTER_FORMAT_VERSION, Cluster, ClusterFile, FileChange, Hash, NodeInfo, NodePublicKeys,
+    OperatorInfo, PrefixLengths, deal_beacon, parse_toml,
 };
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -120,9 +120,6 @@ fn assemble_specification(
     let origins = std::mem::take(&mut specification.origins);
     let mut file = build_first_epoch(specification, directory).map_err(build_input_error)?;
     set_origins(&mut file, origins, current.map(Cluster::get_file)).map_err(build_input_error)?;
-    if file.uses_origins() {
-        file.format_version = CLUSTER_FORMAT_VERSION;
-    }
     file.format_version = options
         .format_version
         .or(current.map(|current| current.get_file().format_version))
@@ -191,7 +188,7 @@ fn build_first_epoch(
     let (beacon, shares) = deal_beacon(specification.nodes.len(), rng)?;
     let majority = specification.administrators.len() as u32 / 2 + 1;
     let mut file = ClusterFile {
-        format_version: DEFAULT_CLUSTER_FORMAT_VERSION,
+        format_version: CLUSTER_FORMAT_VERSION,
         cluster_id: Hash(rand::random()),
         epoch: 1,
         previous_hash: None,

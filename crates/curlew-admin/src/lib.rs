@@ -13,7 +13,7 @@ mod sign;
 pub use administrator::Administrator;
 pub use assemble::{Collection, PlanOptions, assemble_cluster};
 pub use change::{
-    ChangeRequest, NodeSection, OperatorSection, PlannedChange, SpecificationEdit,
+    ChangeRequest, NodeSection, OperatorSection, OriginSection, PlannedChange, SpecificationEdit,
     fetch_newest_cluster, get_plan_path, read_pending_plan,
 };
 pub use epoch::{EpochChange, EpochChangeOptions};

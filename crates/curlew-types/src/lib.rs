@@ -31,10 +31,9 @@ pub use certificate::{
     Certificate, Header, PartialCertificate, Vote, WireCertificate, verify_certificate,
 };
 pub use cluster::{
-    AdministratorSignature, Beacon, CLUSTER_FORMAT_VERSION, Cluster, ClusterFile,
-    DEFAULT_CLUSTER_FORMAT_VERSION, DEFAULT_LEASE_S, DEFAULT_ORIGIN_NAME, DerCertificate,
-    EncryptedShare, FileChange, Labels, MIN_LEASE_S, NodeInfo, OperatorInfo, OriginInfo, Policy,
-    PrefixLengths, compute_max_faulty_count, compute_quorum,
+    AdministratorSignature, Beacon, CLUSTER_FORMAT_VERSION, Cluster, ClusterFile, DEFAULT_LEASE_S,
+    DEFAULT_ORIGIN_NAME, DerCertificate, EncryptedShare, FileChange, Labels, MIN_LEASE_S, NodeInfo,
+    OperatorInfo, OriginInfo, Policy, PrefixLengths, compute_max_faulty_count, compute_quorum,
 };
 pub use crypto::{
     BlsPublicKey, BlsSignature, Domain, OperatorSignature, PublicKey, Signature, Signer,

@@ -105,7 +105,7 @@ fn control_detached_testnet_and_leave_no_orphans() {
 
 #[test]
 fn create_testnet_with_requested_format_version() {
-    for (option, expected_version, other_version) in [("", 2, 1), (" --format-version 1", 1, 2)] {
+    for (option, expected_version, other_version) in [("", 3, 1), (" --format-version 1", 1, 2)] {
         let ports = curlew_testnet::reserve_port_block().unwrap();
         let testnet = TestnetDirectory(tempfile::tempdir().unwrap());
         let base_port = ports.get_base_port();

@@ -4,9 +4,10 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
-use curlew_table::Prefix;
+use curlew_table::{OriginId, Prefix};
 use curlew_types::{
-    Cluster, FileChange, Hash, NodePublicKeys, OperatorId, OperatorInfo, PrefixLengths,
+    Cluster, FileChange, Hash, Labels, NodePublicKeys, OperatorId, OperatorInfo, OriginInfo,
+    PrefixLengths,
 };
 use serde::Serialize;
 use toml_edit::{Array, ArrayOfTables, DocumentMut, Item, Table, Value, value};
@@ -24,6 +25,19 @@ pub struct OperatorSection {
     pub ipv4_prefix_lengths: Option<PrefixLengths>,
     pub ipv6_prefix_lengths: Option<PrefixLengths>,
     pub next_hop_scopes: Option<Vec<Prefix>>,
+    pub may_drain_next_hops: Option<bool>,
+}
+
+/// The fields of an `[[origins]]` section.
+#[derive(Clone, Debug, Serialize)]
+pub struct OriginSection {
+    pub name: String,
+    pub distance: u32,
+    pub lease_s: Option<u32>,
+    /// By name.
+    pub operators: Vec<String>,
+    pub region: Option<String>,
+    pub relay_selector: Option<Labels>,
 }
 
 /// The fields of a `[[nodes]]` section. `None` keeps the value of the section that it replaces.
@@ -43,6 +57,8 @@ pub enum SpecificationEdit {
     /// By name or id.
     RevokeOperator(String),
     RevokeCredentials(Vec<Hash>),
+    AddOrigin(OriginSection),
+    RemoveOrigin(String),
     AddNode(NodeSection),
     RemoveNode(String),
     /// With an equal name, this rotates the node's keys.
@@ -70,6 +86,10 @@ impl EditScope {
 
     fn from_operator(id: OperatorId) -> Self {
         Self::from_prefixes([format!("operators[id {id}]")])
+    }
+
+    fn from_origin(id: OriginId) -> Self {
+        Self::from_prefixes([format!("origins[id {id}]"), "max_origin_id".into()])
     }
 
     fn from_nodes(names: &[&str]) -> Self {
@@ -101,6 +121,21 @@ impl Editor<'_> {
             SpecificationEdit::RevokeOperator(operator) => self.revoke_operator(operator),
             SpecificationEdit::RevokeCredentials(fingerprints) => {
                 self.revoke_credentials(fingerprints)
+            }
+            SpecificationEdit::AddOrigin(section) => {
+                self.put_section("origins", &section.name, section)?;
+                let new_id = self.cluster.get_file().max_origin_id.saturating_add(1);
+                let id = self.cluster.find_origin_id(&section.name).unwrap_or(new_id);
+                Ok(EditScope::from_origin(id))
+            }
+            SpecificationEdit::RemoveOrigin(name) => {
+                let id = (self
+                    .iter_known_origins()
+                    .find(|origin| origin.name == *name))
+                .with_context(|| format!("no origin has the name {name:?}"))?
+                .id;
+                self.remove_sections("origins", |section| has_name(section, name))?;
+                Ok(EditScope::from_origin(id))
             }
             SpecificationEdit::AddNode(section) => self.add_node(section),
             SpecificationEdit::RemoveNode(name) => {
@@ -151,16 +186,27 @@ impl Editor<'_> {
             "{} operators have the name or id {name_or_id:?}, expected one",
             current.len()
         );
-        let id = (self.iter_known_operators().find(is_match))
+        let OperatorInfo { id, name, .. } = (self.iter_known_operators().find(is_match))
             .with_context(|| format!("no operator has the name or id {name_or_id:?}"))?
-            .id;
+            .clone();
         let directory = self.directory;
         self.remove_sections("operators", |section| {
             let path = section.get("public_key_file").and_then(Item::as_str);
             read_public_file(String::new(), &directory.join(path.unwrap_or_default()))
                 .is_ok_and(|public: OperatorPublicFile| public.operator_id == id)
         })?;
-        Ok(EditScope::from_operator(id))
+        for origin in self.get_sections("origins")?.iter_mut() {
+            if let Some(operators) = origin.get_mut("operators").and_then(Item::as_array_mut) {
+                operators.retain(|other| {
+                    other.as_str() != Some(&name) && other.as_integer() != Some(id.into())
+                });
+            }
+        }
+        let mut scope = EditScope::from_operator(id);
+        let origins = (self.iter_known_origins()).filter(|origin| origin.operators.contains(&id));
+        (scope.field_prefixes)
+            .extend(origins.map(|origin| format!("origins[id {}].operators", origin.id)));
+        Ok(scope)
     }
 
     fn revoke_credentials(&mut self, fingerprints: &[Hash]) -> anyhow::Result<EditScope> {
@@ -236,6 +282,11 @@ impl Editor<'_> {
         (self.cluster.iter_epochs()).flat_map(|epoch| &epoch.get_file().operators)
     }
 
+    /// Newest epoch first.
+    fn iter_known_origins(&self) -> impl Iterator<Item = &OriginInfo> {
+        (self.cluster.iter_epochs()).flat_map(|epoch| &epoch.get_file().origins)
+    }
+
     /// Also converts an array of inline tables.
     fn get_sections(&mut self, key: &str) -> anyhow::Result<&mut ArrayOfTables> {
         let item = self.document.entry(key).or_insert(Item::None);
@@ -281,7 +332,9 @@ impl Editor<'_> {
     /// Makes `public_key_file` relative to the specification, or absolute if it is outside its directory.
     fn build_section(&self, section: &impl Serialize) -> anyhow::Result<Table> {
         let mut fields = toml_edit::ser::to_document(section)?.into_table();
-        let path = Path::new(fields["public_key_file"].as_str().unwrap_or_default());
+        let Some(path) = fields.get("public_key_file").and_then(Item::as_str) else {
+            return Ok(fields);
+        };
         let (path, directory) = (
             std::path::absolute(path)?,
             std::path::absolute(self.directory)?,

@@ -15,7 +15,7 @@ use curlew_types::{Cluster, ClusterFile, FileChange};
 use toml_edit::DocumentMut;
 
 use self::edit::{EditScope, Editor};
-pub use self::edit::{NodeSection, OperatorSection, SpecificationEdit};
+pub use self::edit::{NodeSection, OperatorSection, OriginSection, SpecificationEdit};
 use crate::assemble::{PlanOptions, assemble_text};
 use crate::sign::get_proof_path;
 use crate::{EpochChange, EpochChangeOptions, build_input_error, check_credential};
@@ -124,11 +124,10 @@ impl PlannedChange {
                 base.get_epoch()
             )));
         }
-        let is_needed = is_resumed
-            || request.edit.is_none()
-            || differences
-                .iter()
-                .any(|change| scope.contains_change(change));
+        let is_requested =
+            |change| scope.contains_change(change) || request.options.contains_change(change);
+        let is_needed =
+            is_resumed || request.edit.is_none() || differences.iter().any(is_requested);
         Ok(Self {
             specification_file: path.to_owned(),
             edited_text,

@@ -72,7 +72,7 @@ impl TestnetSpec {
             max_updates_per_second: 1_000_000,
             max_entry_count: None,
             hosts: Vec::new(),
-            format_version: curlew_types::DEFAULT_CLUSTER_FORMAT_VERSION,
+            format_version: curlew_types::CLUSTER_FORMAT_VERSION,
             origin_count: 0,
         }
     }

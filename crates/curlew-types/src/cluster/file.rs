@@ -16,8 +16,6 @@ use crate::{
 
 /// The newest `format_version` of a cluster file.
 pub const CLUSTER_FORMAT_VERSION: u32 = 3;
-/// That of a new cluster without origins, which the clients and relays of release 0.4.0 can read.
-pub const DEFAULT_CLUSTER_FORMAT_VERSION: u32 = 2;
 /// The `starting_root` of a plan.
 const UNKNOWN_ROOT: Hash = Hash([0; 32]);
 

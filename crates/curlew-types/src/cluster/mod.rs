@@ -13,8 +13,8 @@ use std::sync::Arc;
 
 pub use changes::FileChange;
 pub use file::{
-    AdministratorSignature, Beacon, CLUSTER_FORMAT_VERSION, ClusterFile,
-    DEFAULT_CLUSTER_FORMAT_VERSION, DerCertificate, EncryptedShare, NodeInfo, OperatorInfo,
+    AdministratorSignature, Beacon, CLUSTER_FORMAT_VERSION, ClusterFile, DerCertificate,
+    EncryptedShare, NodeInfo, OperatorInfo,
 };
 pub use origins::{DEFAULT_LEASE_S, DEFAULT_ORIGIN_NAME, Labels, MIN_LEASE_S, OriginInfo};
 pub use policy::{Policy, PrefixLengths};

@@ -52,11 +52,6 @@ impl ClusterFile {
         self.format_version >= 3
     }
 
-    /// Whether a field is set that only [`Self::supports_origins`] allows.
-    pub fn uses_origins(&self) -> bool {
-        self.find_origin_field().is_some()
-    }
-
     fn find_origin_field(&self) -> Option<String> {
         let mut operators = self.operators.iter();
         if let Some(index) = operators.position(|operator| operator.may_drain_next_hops) {

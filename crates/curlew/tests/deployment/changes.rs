@@ -1,5 +1,7 @@
 //! The commands that make one routine change, as the runbooks use them.
 
+use std::time::Duration;
+
 use serde_json::{Value, json};
 
 use crate::common::{PROGRAM, fetch_http};
@@ -7,6 +9,7 @@ use crate::fixture::Deployment;
 use crate::load::Load;
 use crate::steps::RELAY_HOST;
 
+const ARCHIVE_HOST: u16 = 22;
 const KEYS: &str = "--config noc.toml --key alice.key --key bob.key";
 
 impl Deployment {
@@ -79,6 +82,30 @@ fn add_and_revoke_operator_and_credential_under_load() {
 }
 
 #[test]
+fn add_origin_with_upgrade_and_revoke_its_operator() {
+    let deployment =
+        Deployment::start_assembled(Deployment::assemble_with(PROGRAM, "--format-version 2"));
+    let command = "add-origin backup --distance 20 --lease-s 0 --operator lab --operator noc --relay-selector tier=edge";
+    deployment.expect_error(2, &format!("admin {command} {KEYS}"), "--format-version");
+    deployment.make_change_twice(&format!("{command} --format-version 3"), 2);
+    let write = "route add 192.0.2.0/24 --next-hop 198.51.100.1 --origin backup --config";
+    deployment.run_json(&format!("{write} lab.toml"));
+
+    deployment.make_change_twice("revoke-operator lab", 3);
+    deployment.expect_exit_code(6, &format!("{write} lab.toml"));
+    deployment.make_change_twice("add-origin backup --distance 30 --operator noc", 4);
+    assert!(
+        deployment
+            .read_file("epoch-4.toml")
+            .contains("tier = \"edge\"")
+    );
+    deployment.run_json(&format!("{write} noc.toml"));
+    deployment.make_change_twice("remove-origin backup", 5);
+    deployment.expect_error(2, &format!("{write} noc.toml"), "backup");
+    deployment.expect_error(2, &format!("admin remove-origin typo {KEYS}"), "no origin");
+}
+
+#[test]
 fn replace_rotate_add_and_remove_nodes_under_load() {
     let mut deployment = Deployment::start();
     let load = Load::start(&deployment, 1);
@@ -112,7 +139,9 @@ fn replace_rotate_add_and_remove_nodes_under_load() {
 
 #[test]
 fn follow_remedies_that_status_names_for_full_table() {
-    let deployment = Deployment::start();
+    // This format has only the complete collection.
+    let assembled = Deployment::assemble_with(PROGRAM, "--format-version 2");
+    let deployment = Deployment::start_assembled(assembled);
     let wait_for_problem = |expected: Option<&str>| {
         crate::common::wait_until(|| {
             let problems = deployment.run_json("status --config noc.toml")["problems"].to_string();
@@ -136,9 +165,8 @@ fn follow_remedies_that_status_names_for_full_table() {
 
 /// One relay follows throughout. The other and node 3 hold the route, and miss its withdrawal.
 #[test]
-fn collect_tombstones_without_failed_write_or_table_download() {
-    let assembled = Deployment::assemble_with(PROGRAM, "--format-version 3");
-    let mut deployment = Deployment::start_assembled(assembled);
+fn collect_tombstones_without_failed_write_table_download_or_archive_gap() {
+    let mut deployment = Deployment::start();
     deployment.add_route("192.0.2.1", "--config noc.toml");
     deployment.start_relay();
     let offline_host = RELAY_HOST + 1;
@@ -151,6 +179,11 @@ fn collect_tombstones_without_failed_write_or_table_download() {
     }
     deployment.run_json("route withdraw 192.0.2.1/32 --config noc.toml");
     let load = Load::start(&deployment, 1);
+    deployment.start_process(
+        ARCHIVE_HOST,
+        "archive --data-directory archive --config noc.toml",
+    );
+    deployment.wait_for_log(ARCHIVE_HOST, "archiving");
     deployment.add_route("192.0.2.2", "--config noc.toml");
     deployment.wait_for_route(RELAY_HOST, "192.0.2.2");
     let read_transfer_count = |deployment: &Deployment| {
@@ -169,7 +202,7 @@ fn collect_tombstones_without_failed_write_or_table_download() {
         deployment.run_json(&format!("admin collect-tombstones {KEYS}"))["epoch"],
         3
     );
-    load.stop_and_verify(3);
+    let commit_gap = load.stop_and_verify(3);
     deployment.start_node(3);
     deployment.start_process(offline_host, &offline_relay);
     deployment.add_route("192.0.2.3", "--config noc.toml");
@@ -178,6 +211,17 @@ fn collect_tombstones_without_failed_write_or_table_download() {
         assert!(deployment.fetch_json(host, "/v1/lookup/192.0.2.1")["prefix"].is_null());
     }
     assert_eq!(read_transfer_count(&deployment), transfer_count);
+    let history = "route history 192.0.2.3/32 --archive archive --config noc.toml";
+    crate::common::wait_until(|| {
+        String::from_utf8_lossy(&deployment.run_once(history).stdout).contains("198.51.100.1")
+    });
+    // After any longer stall, an archiver may change its source, which is a gap.
+    if commit_gap < Duration::from_secs(1) {
+        assert_eq!(
+            deployment.run_json("verify archive --config noc.toml")["gaps"],
+            json!([])
+        );
+    }
 
     deployment.restart_nodes(0..3);
     deployment.wait_until_voting(0, 3);

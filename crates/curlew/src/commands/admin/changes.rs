@@ -4,10 +4,12 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use anyhow::Context;
 use clap::{Args, Subcommand};
 use curlew_admin::{
-    ChangeRequest, Collection, NodeSection, OperatorSection, PlanOptions, PlannedChange,
-    SpecificationEdit, fetch_newest_cluster, get_plan_path, read_fingerprint, read_pending_plan,
+    ChangeRequest, Collection, NodeSection, OperatorSection, OriginSection, PlanOptions,
+    PlannedChange, SpecificationEdit, fetch_newest_cluster, get_plan_path, read_fingerprint,
+    read_pending_plan,
 };
 use curlew_client::Client;
 use curlew_table::Prefix;
@@ -31,6 +33,10 @@ pub enum ChangeCommand {
     RevokeOperator(WithCommon<RevokedOperator>),
     /// Disconnect the holders of credentials for good
     RevokeCredential(WithCommon<RevokedCredentials>),
+    /// Add a source of candidate routes, or change one
+    AddOrigin(WithCommon<OriginArguments>),
+    /// Make readers ignore an origin's routes for good
+    RemoveOrigin(WithCommon<OriginName>),
     /// Make a running standby a voting node
     AddNode(WithCommon<NewNode>),
     /// Make a voting node a standby
@@ -64,11 +70,23 @@ pub struct CommonArguments {
     /// Only write pending-plan.toml beside the specification, for the review of each --signer's owner
     #[arg(long, conflicts_with = "dry_run")]
     plan_only: bool,
+    /// Also raise the cluster file's format_version, for good; upgrade every node, relay and client first
+    #[arg(long, value_name = "N")]
+    format_version: Option<u32>,
     /// An administrator key on this host; at least one must be of the current epoch
     #[arg(long = "key", value_name = "FILE", required_unless_present_any = ["dry_run", "plan_only"])]
     keys: Vec<PathBuf>,
     #[command(flatten)]
     signers: SignerArguments,
+}
+
+impl CommonArguments {
+    fn build_options(&self, collection: Option<Collection>) -> PlanOptions {
+        PlanOptions {
+            collection,
+            format_version: self.format_version,
+        }
+    }
 }
 
 #[derive(Args)]
@@ -92,6 +110,35 @@ pub struct OperatorArguments {
     /// A prefix that contains next hops that it may use; without a value, it may only discard [default: any]
     #[arg(long = "next-hop-scope", value_name = "PREFIX", num_args = 0..=1)]
     next_hop_scopes: Option<Vec<Prefix>>,
+    /// Let it drain a next hop in the routes of all operators
+    #[arg(long)]
+    may_drain_next_hops: bool,
+}
+
+#[derive(Args)]
+pub struct OriginArguments {
+    name: String,
+    /// The candidate with the lowest distance wins; that of the origin `default` is 0
+    #[arg(long, value_name = "N")]
+    distance: u32,
+    /// The name of an operator that may write, renew and drain it
+    #[arg(long = "operator", value_name = "NAME", required = true)]
+    operators: Vec<String>,
+    /// Its routes become stale this long after its last renewal; 0 for never
+    #[arg(long, value_name = "N")]
+    lease_s: Option<u32>,
+    /// Among equal candidates, the relays of this region prefer it
+    #[arg(long)]
+    region: Option<String>,
+    /// Only relays with all of these labels use it
+    #[arg(long = "relay-selector", value_name = "KEY=VALUE", value_parser = parse_label)]
+    relay_selector: Option<Vec<(String, String)>>,
+}
+
+#[derive(Args)]
+pub struct OriginName {
+    /// The origin's name in the cluster file
+    name: String,
 }
 
 #[derive(Args)]
@@ -170,6 +217,11 @@ fn parse_lengths(text: &str) -> anyhow::Result<PrefixLengths> {
     lengths.try_into().map_err(anyhow::Error::msg)
 }
 
+fn parse_label(text: &str) -> anyhow::Result<(String, String)> {
+    let (key, value) = text.split_once('=').context("expected KEY=VALUE")?;
+    Ok((key.into(), value.into()))
+}
+
 impl ChangeCommand {
     /// Returns no edit for a tombstone collection.
     fn into_edit(self) -> anyhow::Result<(Option<SpecificationEdit>, CommonArguments)> {
@@ -184,6 +236,7 @@ impl ChangeCommand {
                     ipv4_prefix_lengths: change.ipv4_prefix_lengths,
                     ipv6_prefix_lengths: change.ipv6_prefix_lengths,
                     next_hop_scopes: change.next_hop_scopes,
+                    may_drain_next_hops: change.may_drain_next_hops.then_some(true),
                 };
                 (Edit::AddOperator(section), common)
             }
@@ -196,6 +249,20 @@ impl ChangeCommand {
                     Edit::RevokeCredentials(fingerprints.collect::<Result<_, _>>()?),
                     common,
                 )
+            }
+            Self::AddOrigin(WithCommon { change, common }) => {
+                let section = OriginSection {
+                    name: change.name,
+                    distance: change.distance,
+                    lease_s: change.lease_s,
+                    operators: change.operators,
+                    region: change.region,
+                    relay_selector: change.relay_selector.map(FromIterator::from_iter),
+                };
+                (Edit::AddOrigin(section), common)
+            }
+            Self::RemoveOrigin(WithCommon { change, common }) => {
+                (Edit::RemoveOrigin(change.name), common)
             }
             Self::AddNode(WithCommon { change, common }) => {
                 let section = NodeSection {
@@ -250,7 +317,7 @@ pub(super) fn run_change(
     block_on(async {
         match edit {
             Some(edit) => {
-                let (edit, options) = (Some(edit), PlanOptions::default());
+                let (edit, options) = (Some(edit), common.build_options(None));
                 make_change(&client, &ChangeRequest { edit, options }, &common).await
             }
             None => collect_tombstones(&client, &common).await,
@@ -262,15 +329,16 @@ pub(super) fn run_change(
 async fn collect_tombstones(client: &Client, common: &CommonArguments) -> anyhow::Result<Report> {
     let build_request = |collection| ChangeRequest {
         edit: None,
-        options: PlanOptions {
-            collection,
-            format_version: None,
-        },
+        options: common.build_options(collection),
     };
     let cluster = fetch_newest_cluster(client).await;
-    if !cluster.get_file().supports_origins() {
+    if common
+        .format_version
+        .unwrap_or(cluster.get_file().format_version)
+        < 3
+    {
         output::print_notice(
-            "warning: the requests in flight expire, which a cluster file with format_version 3 avoids",
+            "warning: the requests in flight expire, which --format-version 3 avoids",
         );
         return make_change(client, &build_request(Some(Collection::Complete)), common).await;
     }

@@ -25,7 +25,7 @@ pub struct AssembleArguments {
     #[arg(long, requires = "next_epoch")]
     collect_tombstones: bool,
     /// 2 adds discard routes, weights and operator policy, and 3 origins; upgrade every node, relay and client first
-    /// [default: 2, 3 with origins, or the current epoch's with --next-epoch]
+    /// [default: 3, or the current epoch's with --next-epoch]
     #[arg(long, value_name = "N")]
     format_version: Option<u32>,
 }

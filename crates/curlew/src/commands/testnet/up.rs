@@ -45,7 +45,7 @@ pub(super) struct UpArguments {
     /// Table size at which new prefixes are refused
     #[arg(long, value_name = "COUNT")]
     max_entry_count: Option<u64>,
-    /// Format of the cluster file; clients and relays of 0.1.0 need 1 [default: 2, or 3 with --origins]
+    /// Format of the cluster file; clients and relays of 0.4.0 need 2 [default: 3]
     #[arg(long, value_name = "VERSION", value_parser = value_parser!(u32).range(1..=i64::from(CLUSTER_FORMAT_VERSION)))]
     format_version: Option<u32>,
     /// Create the origins origin-1 to origin-N, with ascending distances and leases of 3 s, and canary
@@ -80,10 +80,7 @@ impl UpArguments {
                 .unwrap_or(spec.max_updates_per_second),
             max_entry_count: self.max_entry_count.or(spec.max_entry_count),
             hosts: spec.hosts,
-            format_version: (self
-                .format_version
-                .or(self.origins.map(|_| CLUSTER_FORMAT_VERSION)))
-            .unwrap_or(spec.format_version),
+            format_version: self.format_version.unwrap_or(spec.format_version),
             origin_count: self.origins.unwrap_or(spec.origin_count),
         })
     }

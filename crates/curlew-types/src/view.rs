@@ -128,7 +128,7 @@ pub fn merge_changes(changes: &[Change]) -> Delta {
 }
 
 /// A newly decided view. Joining `change` into any decided table at a height from `base` to the
-/// view's gives the view's table.
+/// view's gives the view's table, after the removal of any tombstones that have been collected since.
 #[derive(Clone, Debug)]
 pub struct Adoption {
     pub view: View,

@@ -157,14 +157,14 @@ impl Replica for TableReplica {
                 .fetch_table(&mut batch, subscription, context)
                 .await?;
         }
-        let base = base.filter(|_| !is_transfer && !needs_collection);
+        let base = base.filter(|_| !is_transfer);
         let compute_table = move || {
             let mut joined = join_deltas(table.clone(), &batch.deltas)?;
+            // A matching root says nothing about records that lost the join, so they are not passed on.
+            let delta = base.map(|_| joined.diff(&table)).unwrap_or_default();
             if needs_collection {
                 joined = joined.remove_tombstones(minimum_request_epoch);
             }
-            // A matching root says nothing about records that lost the join, so they are not passed on.
-            let delta = base.map(|_| joined.diff(&table)).unwrap_or_default();
             Ok((joined, delta))
         };
         let (certificate, result) = tokio::join!(

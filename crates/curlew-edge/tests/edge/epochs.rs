@@ -158,3 +158,27 @@ async fn refuse_append_after_maximum_segment_number() {
         second.view.get_height()
     );
 }
+
+#[tokio::test]
+async fn store_no_tombstone_that_only_the_change_across_a_collection_holds() {
+    let (mut fixture, directory) = (Fixture::new(), tempdir().unwrap());
+    let first = fixture.certify_view(generate_routes(1, 0..10));
+    fixture.change_epoch().await;
+    let next = Adoption {
+        base: first.view.get_height(),
+        change: Change::Delta(parse_routes(2, &["192.0.2.1/32"]).into()),
+        ..fixture.certify_view(Delta::default())
+    };
+    let open_store = || ViewStore::open(directory.path(), fixture.connector.get_cluster()).unwrap();
+    let mut store = open_store();
+    for adoption in [&first, &next] {
+        store.write_view(adoption).unwrap();
+    }
+    drop(store);
+    let store = open_store();
+    assert_eq!(store.get_damage(), None);
+    assert_eq!(
+        store.get_view().unwrap().get_height(),
+        next.view.get_height()
+    );
+}

@@ -206,8 +206,10 @@ impl ViewStore {
             self.start_snapshot_thread(view)?;
             return self.join_snapshot_thread();
         };
+        // A change from an earlier epoch may hold tombstones that the view lacks.
+        let is_exact = adoption.base.epoch == view.get_height().epoch;
         let frame = match &adoption.change {
-            Change::Delta(delta) if adoption.base <= stored.get_height() => {
+            Change::Delta(delta) if is_exact && adoption.base <= stored.get_height() => {
                 encode_step(delta, Some(view))
             }
             _ => encode_step(&view.get_table().diff(stored.get_table()), Some(view)),

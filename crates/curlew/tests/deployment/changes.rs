@@ -163,7 +163,7 @@ fn follow_remedies_that_status_names_for_full_table() {
     wait_for_problem(None);
 }
 
-/// One relay follows throughout. The other and node 3 hold the route, and miss its withdrawal.
+/// Two relays follow throughout, one below the other. A third one and node 3 hold the route, and miss its withdrawal.
 #[test]
 fn collect_tombstones_without_failed_write_table_download_or_archive_gap() {
     let mut deployment = Deployment::start();
@@ -185,17 +185,27 @@ fn collect_tombstones_without_failed_write_table_download_or_archive_gap() {
     );
     deployment.wait_for_log(ARCHIVE_HOST, "archiving");
     deployment.add_route("192.0.2.2", "--config noc.toml");
+    let child_host = RELAY_HOST + 3;
+    let ([_, upstream, _], [_, _, http]) = (
+        deployment.get_addresses(RELAY_HOST),
+        deployment.get_addresses(child_host),
+    );
     deployment.wait_for_route(RELAY_HOST, "192.0.2.2");
-    let read_transfer_count = |deployment: &Deployment| {
-        let (_, metrics) =
-            fetch_http(&deployment.get_addresses(RELAY_HOST)[2], "/metrics").unwrap();
-        let mut lines = metrics.lines();
-        lines
-            .find(|line| line.starts_with("curlew_edge_transfers_total"))
-            .unwrap()
-            .to_owned()
+    deployment.start_process(
+        child_host,
+        &format!(
+            "edge --config lab.toml --data-directory child --listen {http} --upstream {upstream}"
+        ),
+    );
+    deployment.wait_for_route(child_host, "192.0.2.2");
+    let read_transfer_counts = |deployment: &Deployment| {
+        [RELAY_HOST, child_host].map(|host| {
+            let (_, metrics) = fetch_http(&deployment.get_addresses(host)[2], "/metrics").unwrap();
+            let is_count = |line: &&str| line.starts_with("curlew_edge_transfers_total");
+            metrics.lines().find(is_count).unwrap().to_owned()
+        })
     };
-    let transfer_count = read_transfer_count(&deployment);
+    let transfer_counts = read_transfer_counts(&deployment);
 
     // The load panics at a refusal, such as that of an expired request.
     assert_eq!(
@@ -206,11 +216,11 @@ fn collect_tombstones_without_failed_write_table_download_or_archive_gap() {
     deployment.start_node(3);
     deployment.start_process(offline_host, &offline_relay);
     deployment.add_route("192.0.2.3", "--config noc.toml");
-    for host in [0, 3, RELAY_HOST, offline_host] {
+    for host in [0, 3, RELAY_HOST, child_host, offline_host] {
         deployment.wait_for_route(host, "192.0.2.3");
         assert!(deployment.fetch_json(host, "/v1/lookup/192.0.2.1")["prefix"].is_null());
     }
-    assert_eq!(read_transfer_count(&deployment), transfer_count);
+    assert_eq!(read_transfer_counts(&deployment), transfer_counts);
     let history = "route history 192.0.2.3/32 --archive archive --config noc.toml";
     crate::common::wait_until(|| {
         String::from_utf8_lossy(&deployment.run_once(history).stdout).contains("198.51.100.1")

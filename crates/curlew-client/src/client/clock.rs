@@ -57,6 +57,11 @@ impl Clock {
         !self.is_ahead_of(other, MAX_OFFSET) && !other.is_ahead_of(self, MAX_OFFSET)
     }
 
+    /// Whether neither is a correction of the other.
+    pub fn is_same_as(&self, other: &Self) -> bool {
+        !self.is_ahead_of(other, MAX_ERROR) && !other.is_ahead_of(self, MAX_ERROR)
+    }
+
     fn is_ahead_of(&self, other: &Self, tolerance: Duration) -> bool {
         self.unix_time_us > other.get_time_us(self.instant + tolerance)
     }
@@ -112,6 +117,18 @@ where
 }
 
 impl Client {
+    /// Returns the local clock if one node confirms it. That node may share its error, so the age of
+    /// its certificate, whose timestamp a quorum has checked, must bound that error too.
+    pub(crate) async fn confirm_local_clock(&self) -> Option<Clock> {
+        let read = self.search_nodes(self.0.floor.get_height().ok()?, 0, Self::fetch_certificate);
+        let (read, local) = (read.await.ok()?, Clock::read_local());
+        let offset_us = (local.unix_time_us).abs_diff(read.certificate.get_header().timestamp_us);
+        let is_confirmed = read.value.confirms(&local, MAX_ERROR)
+            && !read.value.is_delayed()
+            && Duration::from_micros(offset_us) <= MAX_OFFSET;
+        is_confirmed.then_some(local)
+    }
+
     /// Learns the current epoch, and returns a clock that agrees with the nodes'. `previous`, an
     /// earlier result, spares the calls to all nodes for `MAX_CLOCK_AGE`. Only a quorum replaces it,
     /// unless the wall clock `has_stepped` against the monotonic one, as after a suspension.

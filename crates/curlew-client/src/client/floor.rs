@@ -25,6 +25,7 @@ pub struct HeightFloor {
     unstored_height: Mutex<Height>,
     /// The last result of [`Self::get_recent_height`], and when the file was read for it.
     recent_height: Mutex<(Height, Option<Instant>)>,
+    pub sync_duration: Mutex<Duration>,
     warning: StorageWarning,
 }
 
@@ -71,8 +72,13 @@ impl HeightFloor {
 
     /// Makes the floor at least `height`.
     pub async fn raise_height(&self, height: Height, durability: Durability) -> io::Result<()> {
-        self.store_height(height, |file| file.raise_height(height, durability))
-            .await
+        let started_at = (durability == Durability::Synced).then(Instant::now);
+        let result =
+            (self.store_height(height, |file| file.raise_height(height, durability))).await;
+        if let Some(started_at) = started_at {
+            *self.sync_duration.lock() += started_at.elapsed();
+        }
+        result
     }
 
     /// Makes a receipt's `height` survive a power loss. An error is a warning, since the update is saved.

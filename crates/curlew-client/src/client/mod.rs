@@ -142,6 +142,11 @@ impl Client {
         Ok(self.0.floor.get_height()?)
     }
 
+    /// How long this client has waited for the syncs of its height file, in total.
+    pub(crate) fn get_sync_duration(&self) -> Duration {
+        *self.0.floor.sync_duration.lock()
+    }
+
     pub(crate) async fn sync_receipt_height(&self, height: Height) {
         self.0.floor.sync_receipt_height(height).await;
     }

@@ -9,6 +9,7 @@ mod batch_writer;
 mod change;
 mod control;
 mod isolation;
+mod overlap;
 mod pipeline;
 mod queue_lock;
 mod ranks;
@@ -372,6 +373,12 @@ impl Writer {
             })??,
             None => synchronization.await?,
         };
+        self.assign_ranks(write, shared);
+        Ok(Arc::clone(shared))
+    }
+
+    fn assign_ranks(&self, write: &mut Write, shared: &Arc<Mutex<RankAssigner>>) {
+        let issued_at = write.changes.iter().map(|change| change.issued_at).max();
         // For a write that has waited, a new record may be that of a later command.
         let recorded_requests = match issued_at {
             Some(issued_at) if issued_at.elapsed() > SUBMIT_TIMEOUT => Vec::new(),
@@ -389,7 +396,7 @@ impl Writer {
             write.policy,
             undecided.get_highest_entries(),
         );
-        Ok(Arc::clone(write.assigner.insert(Arc::clone(shared))))
+        write.assigner = Some(Arc::clone(shared));
     }
 
     /// Checks what the nodes of the newest known epoch would, except for the table's size.
@@ -449,7 +456,7 @@ impl Writer {
                 write.attempt.request.insert(request).clone()
             }
         };
-        let clock = (self.assigner.get()).map(|assigner| assigner.lock().get_clock());
+        let clock = write.get_clock();
         let result = (self
             .client
             .submit_with_clock(request.clone(), deadline, clock))

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 
 use super::change::{PlannedChange, VersionPolicy, WriteCommit};
 use super::ranks::{Rank, RankAssigner};
+use crate::client::clock::Clock;
 
 /// Changes that one request commits together. After a failure it may be submitted again, and keeps
 /// its ranks.
@@ -44,6 +45,11 @@ impl Write {
 
     pub fn get_changes(&self) -> &[PlannedChange] {
         &self.changes
+    }
+
+    /// The clock of its ranks.
+    pub(super) fn get_clock(&self) -> Option<Clock> {
+        Some(self.assigner.as_ref()?.lock().get_clock())
     }
 
     pub(super) fn build_update(&self, index: usize) -> Update {

@@ -160,6 +160,10 @@ impl MockCluster {
         }
     }
 
+    pub fn renew_certificate(&self) {
+        self.certify_view(Duration::ZERO, Table::clone);
+    }
+
     fn certify_view(&self, age: Duration, change: impl FnOnce(&Table) -> Table) {
         let cluster = &Arc::clone(&self.cluster.lock());
         let mut views = self.views.lock();

@@ -8,6 +8,7 @@ use curlew_client::{
 };
 use curlew_table::{Entry, Route};
 use curlew_types::Outcome;
+use futures::FutureExt;
 use tokio::time::Instant;
 
 use crate::mock::{Behavior, MockCluster};
@@ -386,6 +387,61 @@ async fn correct_clock_error_that_first_node_shares() {
         .read_time_us(Instant::now() + Duration::from_secs(2))
         .await;
     assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
+}
+
+/// Runs a command whose own region shares the local clock, while the other nodes have `offset_us`.
+/// Returns its version, and the other nodes' times of its issue and of its end.
+async fn submit_command_with_offset(mock: &MockCluster, offset_us: i64) -> [u64; 3] {
+    mock.set_clock_offset((0..16).filter(|node| node % 8 != 0), offset_us);
+    let writer = open_writer(mock);
+    // This opens the connections, so that the comparison's round trips are short.
+    writer.get_client().read_fresh_certificate().await.unwrap();
+    mock.renew_certificate();
+    let (issued_us, change) = (get_unix_time_us(), build_withdrawal());
+    let part = writer
+        .submit_command(change.issued_at, async { Ok(change) })
+        .await
+        .unwrap();
+    assert_eq!(part.get_outcomes(), [Outcome::Applied]);
+    let update = part.commit.receipts[0]
+        .request
+        .iter_updates()
+        .next()
+        .unwrap();
+    let [issued_us, ended_us] =
+        [issued_us, get_unix_time_us()].map(|time| time.saturating_add_signed(offset_us));
+    [update.version, issued_us, ended_us]
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn order_command_although_its_region_shares_its_clock_error() {
+    for offset_us in [-400_000, 0, 400_000, HOUR_US] {
+        let mock = MockCluster::start().await;
+        let [version, issued_us, ended_us] = submit_command_with_offset(&mock, offset_us).await;
+        // The correction is as precise as a round trip.
+        assert!(
+            (issued_us - 200_000..ended_us + 200_000).contains(&version),
+            "{offset_us}"
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn send_command_before_quorum_has_compared_clocks() {
+    let mock = MockCluster::start().await;
+    mock.set_behavior((0..16).filter(|node| node % 8 != 0), Behavior::Silent);
+    mock.renew_certificate();
+    let (writer, change) = (open_writer(&mock), build_withdrawal());
+    let issued_at = change.issued_at;
+    let wait_for_submission = async {
+        while mock.submissions.lock().is_empty() {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        writer.synchronize(issued_at).now_or_never().is_none()
+    };
+    let command = writer.submit_command(issued_at, async { Ok(change) });
+    let (result, is_comparing) = tokio::join!(command, wait_for_submission);
+    assert!(result.is_ok() && is_comparing);
 }
 
 /// Only an fsync of an equal or greater height removes a pending height.

@@ -1,6 +1,7 @@
 //! Assigns requests to streams, and hedges the late ones. The rules are those of "Failover" in
 //! `docs/api.md`. No I/O: time is an argument.
 
+use curlew_scheduling::TokenBucket;
 use curlew_types::{Author, DELTA, Height, NodeIndex, NodeSet, WireRequest};
 use rand::Rng;
 use tokio::time::Instant;
@@ -52,7 +53,7 @@ pub struct Dispatcher {
     /// The last progress of a large request or receipt on a slow link.
     progress_at: Option<Instant>,
     free_hedge_at: Option<Instant>,
-    next_free_hedge_at: Instant,
+    free_hedges: TokenBucket,
     next_probe_at: Instant,
     next_sweep_at: Option<Instant>,
     /// No stream connects after this time, unless a request is pending.
@@ -75,7 +76,7 @@ impl Dispatcher {
             certified_at: [now; 2],
             progress_at: None,
             free_hedge_at: None,
-            next_free_hedge_at: now,
+            free_hedges: TokenBucket::new(1, 1 + REPEATED_HEDGE_STREAM_COUNT),
             next_probe_at: now,
             next_sweep_at: None,
             active_until: now,
@@ -632,6 +633,8 @@ impl Dispatcher {
         next_at
             .into_iter()
             .for_each(|time| self.schedule_sweep(time));
+        let oldest = (self.requests.requests.iter()).find(|(_, pending)| pending.holder_count > 0);
+        let oldest_tag = oldest.map(|(&tag, _)| tag);
         for tag in due_tags {
             let pending = &self.requests.requests[&tag];
             if now >= pending.deadline
@@ -643,14 +646,14 @@ impl Dispatcher {
             } else if pending.holder_count == 0 {
                 self.requests.enqueue(tag);
             } else if !is_outage {
-                self.hedge_request(tag, now);
+                self.hedge_request(tag, oldest_tag == Some(tag), now);
             }
         }
     }
 
-    /// One hedge per `HEDGE_TIMEOUT` is free, so the oldest request finds a working node without a budget.
+    /// One copy per second is free, so the oldest request finds a working node without a budget.
     /// On a slow link it is one per transfer.
-    fn hedge_request(&mut self, tag: Tag, now: Instant) -> Option<()> {
+    fn hedge_request(&mut self, tag: Tag, is_oldest: bool, now: Instant) -> Option<()> {
         let pending = self.requests.get_mut(tag)?;
         let cost = pending.request.get_cost();
         let max_count = if pending.is_hedged {
@@ -658,9 +661,13 @@ impl Dispatcher {
         } else {
             1
         };
-        let is_free = now >= self.next_free_hedge_at
-            && !(self.free_hedge_at).is_some_and(|time| self.is_transferring(time, now));
-        if !is_free && self.add_hedge_budget(0.0, now) < (max_count * cost) as f64 {
+        let elapsed = now - self.set.started_at;
+        let is_free = self.add_hedge_budget(0.0, now) < (max_count * cost) as f64;
+        if is_free
+            && (!is_oldest
+                || self.free_hedges.get_balance(elapsed) <= 0.0
+                || (self.free_hedge_at).is_some_and(|time| self.is_transferring(time, now)))
+        {
             return None;
         }
         let targets = self.send_copies(tag, max_count, now);
@@ -670,7 +677,8 @@ impl Dispatcher {
         let pending = self.requests.get_mut(tag)?;
         (pending.hedge_at, pending.is_hedged) = (Some(hedge_at), true);
         if is_free {
-            (self.free_hedge_at, self.next_free_hedge_at) = (Some(now), hedge_at);
+            self.free_hedge_at = Some(now);
+            self.free_hedges.take_tokens(targets.len(), elapsed);
         } else {
             self.add_hedge_budget(-((targets.len() * cost) as f64), now);
         }

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::Context;
-use curlew_client::{Error, PlannedChange, SUBMIT_TIMEOUT, VersionPolicy, VersionTag, Write};
+use curlew_client::{Error, PlannedChange, VersionTag};
 use curlew_storage::files;
 use curlew_table::{Prefix, Route};
 use curlew_types::{Outcome, Receipt};
@@ -26,37 +26,25 @@ pub async fn write_route(
     receipt_path.map(check_receipt_path).transpose()?;
     let (writer, issued_at) = (open_named_writer(origin, options).await?, Instant::now());
     let _queue_lock = writer.lock_queue();
-    let read = async {
-        Ok((
-            (writer.read_entries(&[prefix]).await?).map_value(|mut entries| entries.remove(0)),
-            Instant::now(),
-        ))
+    let plan_change = async {
+        let read = writer.read_entries(&[prefix]).await;
+        let current = read
+            .map_err(Error::report_lag_as_unavailable)?
+            .value
+            .remove(0);
+        let is_imported = (current.as_ref())
+            .is_some_and(|entry| entry.route.is_some() && VersionTag::from_entry(entry).is_some());
+        if is_imported && route.is_none() {
+            output::print_notice(format!(
+                "warning: a BGP gateway imports {prefix}, and writes it again while its router announces it"
+            ));
+        }
+        Ok(PlannedChange {
+            issued_at,
+            ..PlannedChange::new(prefix, route.clone(), current)
+        })
     };
-    let ((read, read_at), ()) = tokio::try_join!(read, writer.synchronize(issued_at))
-        .map_err(Error::report_lag_as_unavailable)?;
-    let is_imported = (read.value.as_ref())
-        .is_some_and(|entry| entry.route.is_some() && VersionTag::from_entry(entry).is_some());
-    if is_imported && route.is_none() {
-        output::print_notice(format!(
-            "warning: a BGP gateway imports {prefix}, and writes it again while its router announces it"
-        ));
-    }
-    let change = PlannedChange {
-        prefix,
-        route: route.clone(),
-        current: read.value,
-        read_at,
-        issued_at,
-        latest_issued_at: None,
-        version_tag: None,
-    };
-    let mut write = Write::new(vec![change], VersionPolicy::Timestamp);
-    let result = (writer.submit_write(&mut write, Some(issued_at + SUBMIT_TIMEOUT))).await;
-    let commit = writer
-        .split_result(write, result, [1])
-        .await
-        .remove(0)?
-        .commit;
+    let commit = writer.submit_command(issued_at, plan_change).await?.commit;
 
     let outcome = commit.outcomes[0];
     if let Some(path) = receipt_path {

@@ -1,13 +1,13 @@
 //! Assigns requests to streams, and hedges the late ones. The rules are those of "Failover" in
 //! `docs/api.md`. No I/O: time is an argument.
 
-use curlew_scheduling::TokenBucket;
 use curlew_types::{Author, DELTA, Height, NodeIndex, NodeSet, WireRequest};
 use rand::Rng;
 use tokio::time::Instant;
 
 use super::Tag;
 use super::denial::Failures;
+use super::hedge_budget::HedgeBudget;
 use super::requests::{PendingRequest, PendingRequests};
 use super::stream_set::{Phase, StreamIndex, StreamSet};
 use super::stream_state::Attempt;
@@ -19,9 +19,6 @@ use crate::client::failure::{FailureKind, NodeFailure};
 use crate::transfer_monitor::PROGRESS_INTERVAL;
 use crate::{Connector, Error};
 
-/// A timely receipt adds its cost, divided by this, to the hedge budget. The budget decays within as
-/// many seconds, so it holds one second of requests.
-const HEDGE_DIVISOR: u32 = 8;
 /// While receipts are late, a backlog gets one part in this many of the committed cost.
 const BACKLOG_DIVISOR: usize = 8;
 /// A request that two nodes have delayed goes to this many more, since a third delay would break the promise.
@@ -43,8 +40,7 @@ pub enum Command {
 pub struct Dispatcher {
     requests: PendingRequests,
     set: StreamSet,
-    /// The cost that may be hedged, and when it was computed.
-    hedge_budget: (f64, Instant),
+    hedge_budget: HedgeBudget,
     /// The cost of the backlog that may be sent.
     backlog_budget: usize,
     /// The greatest height of any receipt, and when the last two receipts that raised it arrived.
@@ -52,8 +48,6 @@ pub struct Dispatcher {
     certified_at: [Instant; 2],
     /// The last progress of a large request or receipt on a slow link.
     progress_at: Option<Instant>,
-    free_hedge_at: Option<Instant>,
-    free_hedges: TokenBucket,
     next_probe_at: Instant,
     next_sweep_at: Option<Instant>,
     /// No stream connects after this time, unless a request is pending.
@@ -70,13 +64,11 @@ impl Dispatcher {
         Self {
             requests: PendingRequests::default(),
             set: StreamSet::new(connector, rng, now),
-            hedge_budget: (0.0, now),
+            hedge_budget: HedgeBudget::new(),
             backlog_budget: 0,
             max_height: Height::default(),
             certified_at: [now; 2],
             progress_at: None,
-            free_hedge_at: None,
-            free_hedges: TokenBucket::new(1, 1 + REPEATED_HEDGE_STREAM_COUNT),
             next_probe_at: now,
             next_sweep_at: None,
             active_until: now,
@@ -214,88 +206,27 @@ impl Dispatcher {
         if height > self.max_height {
             (self.max_height, self.certified_at) = (height, [self.certified_at[1], now]);
         }
-        let (cost, latency) = (
-            attempt.request.get_cost(),
-            now.duration_since(attempt.started_at),
-        );
-        let is_late = latency > HEDGE_TIMEOUT + self.set.selector.get_round_trip(index);
-        let stream = &mut self.set.streams[index];
-        (stream.receipt_at, stream.failure) = (now, None);
-        stream.state.grow_window(&attempt.request, is_late, now);
-        let selector = &mut self.set.selector;
-        // The answer to a copy shows that a failing node works, but not how fast it is.
-        let is_sample = attempt.is_first || (pending.is_some() && !selector.is_failing(index));
-        if is_sample && is_applied && attempt.sent_at >= stream.failed_at {
-            selector.record_latency(index, latency, now - self.set.started_at);
-            self.set.is_searching = false;
+        let was_outage = self.set.selector.are_all_failing();
+        let is_late =
+            (self.set).record_receipt(index, &attempt, is_applied, pending.is_some(), now);
+        let Some(pending) = pending else { return };
+        if was_outage {
+            self.requests.mark_all_ready();
         }
-        if !stream.state.is_draining {
-            if selector.are_all_failing() {
-                if pending.is_some() {
-                    self.set.clear_failures(now);
-                    self.requests.mark_all_ready();
-                }
-            } else if selector.is_failing(index) && !self.set.is_late(index, now) {
-                self.set.selector.clear_failure(index);
-            }
+        let cost = attempt.request.get_cost();
+        if is_late {
+            self.backlog_budget += cost / BACKLOG_DIVISOR;
+        } else {
+            self.backlog_budget += 2 * cost;
+            (self.hedge_budget).record_timely_receipt(cost, now - self.set.started_at);
         }
-        if let Some(pending) = pending {
-            self.add_hedge_budget(
-                f64::from(!is_late) * cost as f64 / f64::from(HEDGE_DIVISOR),
-                now,
-            );
-            self.backlog_budget += if is_late {
-                cost / BACKLOG_DIVISOR
-            } else {
-                2 * cost
-            };
-            // On a slow link, only a timely copy of the same request proves that its first node is slow.
-            let is_transferring = self.is_transferring(attempt.sent_at, now);
-            if !(is_transferring && is_late) {
-                let is_whole_commit = is_applied && attempt.is_first && !is_transferring;
-                self.start_loss_timers(index, tag, &attempt, is_whole_commit, now);
-            }
-            self.blame_denying_streams(&pending, now);
+        // On a slow link, only a timely copy of the same request proves that its first node is slow.
+        let is_transferring = self.is_transferring(attempt.sent_at, now);
+        if !(is_transferring && is_late) {
+            let is_whole_commit = is_applied && attempt.is_first && !is_transferring;
+            (self.set).start_loss_timers(index, tag, &attempt, is_whole_commit, now);
         }
-    }
-
-    /// Returns the new budget.
-    fn add_hedge_budget(&mut self, cost: f64, now: Instant) -> f64 {
-        let (budget, updated_at) = self.hedge_budget;
-        let decay = (-(now - updated_at).as_secs_f64() / f64::from(HEDGE_DIVISOR)).exp();
-        self.hedge_budget = (budget * decay + cost, now);
-        self.hedge_budget.0
-    }
-
-    /// Stream `winner` has committed `attempt`, so the others must answer their earlier attempts of
-    /// that request. If it `is_whole_commit`, the cluster works, and that holds for all requests.
-    fn start_loss_timers(
-        &mut self,
-        winner: StreamIndex,
-        tag: Tag,
-        attempt: &Attempt,
-        is_whole_commit: bool,
-        now: Instant,
-    ) {
-        for (index, stream) in self.set.streams.iter_mut().enumerate() {
-            if index != winner && !stream.state.attempts.is_empty() {
-                let own_sent_at = (stream.state.attempts.get(&tag)).map(|own| own.sent_at);
-                let sent_until = (is_whole_commit.then_some(attempt.sent_at))
-                    .or(own_sent_at.filter(|time| *time <= attempt.sent_at));
-                if let Some(sent_until) = sent_until {
-                    let round_trips =
-                        [index, winner].map(|index| self.set.selector.get_round_trip(index));
-                    // The latency of a slow cluster varies more.
-                    let margin =
-                        (now - attempt.started_at).saturating_sub(HEDGE_TIMEOUT + round_trips[1]);
-                    let due_at = now
-                        + round_trips[0].saturating_sub(round_trips[1])
-                        + margin
-                        + SWEEP_INTERVAL;
-                    stream.state.start_loss_timer(sent_until, due_at);
-                }
-            }
-        }
+        self.blame_denying_streams(&pending, now);
     }
 
     fn blame_denying_streams(&mut self, committed: &PendingRequest, now: Instant) {
@@ -318,22 +249,8 @@ impl Dispatcher {
         let Some(attempt) = self.remove_attempt(index, tag) else {
             return;
         };
-        if now >= attempt.started_at + SWEEP_INTERVAL {
-            // An honest node may take that long to find that it is overloaded.
-            (self.set).record_delay(index, failure.kind != FailureKind::Overloaded, now);
-        }
-        let (node, stream) = (self.set.streams[index].node, &mut self.set.streams[index]);
-        if failure.kind == FailureKind::Overloaded {
-            stream.failure = Some((node, failure.clone()));
-            stream
-                .state
-                .shrink_window(attempt.request.get_author(), now);
-        } else if !failure.is_denial() {
-            self.set.record_failure(index, failure.clone(), now);
-        } else if self.set.selector.are_all_failing() {
-            // The node judges requests again, even if it admits none.
-            self.set.clear_failures(now);
-        }
+        self.set.record_refusal(index, &attempt, failure, now);
+        let node = self.set.streams[index].node;
         self.release_request(node, tag, failure, now);
     }
 
@@ -434,7 +351,8 @@ impl Dispatcher {
                 && failure.kind != FailureKind::Overloaded
                 && !self.set.selector.are_all_failing())
         {
-            self.send_copies(tag, 2, now);
+            let targets = self.select_targets(tag, 2, now);
+            self.send_copies(tag, &targets, now);
         }
     }
 
@@ -470,11 +388,8 @@ impl Dispatcher {
     fn send_probe(&mut self, index: StreamIndex, tag: Tag, now: Instant) -> Option<()> {
         self.send_request(index, tag, now);
         if self.set.selector.is_failing(index) {
-            self.set.streams[index]
-                .state
-                .attempts
-                .get_mut(&tag)?
-                .is_lost = true;
+            let attempts = &mut self.set.streams[index].state.attempts;
+            attempts.get_mut(&tag)?.is_lost = true;
             self.requests.get_mut(tag)?.holder_count -= 1;
         }
         Some(())
@@ -494,36 +409,36 @@ impl Dispatcher {
             || self.requests.requests[&tag].is_denied_by(stream.node)
     }
 
-    /// Sends a request on up to `max_count` more streams: the best ones in regions that do not hold
-    /// it. Returns those streams.
-    fn send_copies(&mut self, tag: Tag, max_count: usize, now: Instant) -> Vec<StreamIndex> {
-        let (ranking, mut targets) = (self.set.selector.rank_peers(), Vec::new());
-        while targets.len() < max_count {
-            let holders = ranking.iter().filter(|&&index| self.has_tried(index, tag));
-            let regions = Vec::from_iter(holders.map(|&index| self.set.get_region(index)));
-            let pending = &self.requests.requests[&tag];
-            let failures = pending.failures.as_ref();
-            let candidates = ranking.iter().filter(|&&index| {
-                let node = self.set.streams[index].node;
-                self.set.may_send(
-                    index,
-                    pending.request.get_author(),
-                    self.set.is_overloaded(index),
-                    now,
-                ) && !self.has_tried(index, tag)
-                    && failures.is_none_or(|failures| !failures.has_failed(node))
-            });
-            let Some(&index) = candidates.min_by_key(|&&index| {
-                let is_repeated = regions.contains(&self.set.get_region(index));
-                (self.set.selector.is_failing(index), is_repeated)
-            }) else {
-                break;
-            };
+    /// Returns up to `max_count` streams for copies: the best ones in regions that lack the request.
+    fn select_targets(&self, tag: Tag, max_count: usize, now: Instant) -> Vec<StreamIndex> {
+        let (set, pending) = (&self.set, &self.requests.requests[&tag]);
+        let (holders, mut targets): (Vec<_>, Vec<_>) =
+            (set.selector.rank_peers().into_iter()).partition(|&index| self.has_tried(index, tag));
+        targets.retain(|&index| {
+            set.may_send(
+                index,
+                pending.request.get_author(),
+                set.is_overloaded(index),
+                now,
+            ) && !pending.has_failed_at(set.streams[index].node)
+        });
+        let mut regions = Vec::from_iter(holders.iter().map(|&index| set.get_region(index)));
+        let mut ranked = Vec::from_iter(targets.into_iter().map(|index| {
+            let is_repeated = regions.contains(&set.get_region(index));
+            regions.push(set.get_region(index));
+            ((set.selector.is_failing(index), is_repeated), index)
+        }));
+        ranked.sort_by_key(|&(rank, _)| rank);
+        (ranked.into_iter().take(max_count))
+            .map(|(_, index)| index)
+            .collect()
+    }
+
+    fn send_copies(&mut self, tag: Tag, targets: &[StreamIndex], now: Instant) {
+        for &index in targets {
             self.send_request(index, tag, now);
             self.requests.dequeue(tag);
-            targets.push(index);
         }
-        targets
     }
 
     fn schedule_sweep(&mut self, time: Instant) {
@@ -536,11 +451,8 @@ impl Dispatcher {
 
     /// Returns the time at which [`Self::poll_commands`] is due even without an event.
     pub fn get_deadline(&self, now: Instant) -> Option<Instant> {
-        let connect_at = (self
-            .is_active(now)
-            .then(|| self.set.find_next_connection(now)))
-        .flatten();
-        let connect_at = connect_at.map(|(time, _)| time.max(now + SWEEP_INTERVAL));
+        let connection = (self.set.find_next_connection(now)).filter(|_| self.is_active(now));
+        let connect_at = connection.map(|(time, _)| time.max(now + SWEEP_INTERVAL));
         self.next_sweep_at.into_iter().chain(connect_at).min()
     }
 
@@ -559,13 +471,13 @@ impl Dispatcher {
         }
         if self.set.selector.are_all_failing() {
             self.backlog_budget = 0;
-            self.probe_for_quorum(now);
         } else {
             while let Some(operator) = self.requests.ready_operators.pop_first() {
                 self.send_queued(operator, now);
             }
         }
         if self.requests.has_queued() {
+            self.probe_failing_stream(now);
             self.schedule_sweep(now + SWEEP_INTERVAL);
         } else {
             self.backlog_budget = 0;
@@ -625,14 +537,11 @@ impl Dispatcher {
                 due_tags.push(tag);
             }
             let due_at = hedge_at.max(now + SWEEP_INTERVAL).min(pending.deadline);
-            next_at = next_at
-                .into_iter()
-                .chain([due_at.max(now + DELTA / 10)])
-                .min();
+            next_at = Some(next_at.map_or(due_at, |time| time.min(due_at)));
         }
-        next_at
-            .into_iter()
-            .for_each(|time| self.schedule_sweep(time));
+        if let Some(time) = next_at {
+            self.schedule_sweep(time.max(now + DELTA / 10));
+        }
         let oldest = (self.requests.requests.iter()).find(|(_, pending)| pending.holder_count > 0);
         let oldest_tag = oldest.map(|(&tag, _)| tag);
         for tag in due_tags {
@@ -651,36 +560,30 @@ impl Dispatcher {
         }
     }
 
-    /// One copy per second is free, so the oldest request finds a working node without a budget.
-    /// On a slow link it is one per transfer.
     fn hedge_request(&mut self, tag: Tag, is_oldest: bool, now: Instant) -> Option<()> {
-        let pending = self.requests.get_mut(tag)?;
-        let cost = pending.request.get_cost();
+        let (pending, started_at) = (&self.requests.requests[&tag], self.set.started_at);
+        let (cost, elapsed) = (pending.request.get_cost(), now - started_at);
+        // On a slow link, one copy per transfer is free.
+        let may_be_free = is_oldest
+            && !(self.hedge_budget.free_copy_at)
+                .is_some_and(|time| self.is_transferring(started_at + time, now));
+        if !may_be_free && !self.hedge_budget.covers(cost, elapsed) {
+            return None;
+        }
         let max_count = if pending.is_hedged {
             REPEATED_HEDGE_STREAM_COUNT
         } else {
             1
         };
-        let elapsed = now - self.set.started_at;
-        let is_free = self.add_hedge_budget(0.0, now) < (max_count * cost) as f64;
-        if is_free
-            && (!is_oldest
-                || self.free_hedges.get_balance(elapsed) <= 0.0
-                || (self.free_hedge_at).is_some_and(|time| self.is_transferring(time, now)))
-        {
-            return None;
-        }
-        let targets = self.send_copies(tag, max_count, now);
-        let first = &self.set.streams[*targets.first()?].state.attempts[&tag];
-        let hedge_at =
-            first.started_at + HEDGE_TIMEOUT + self.set.selector.get_round_trip(targets[0]);
-        let pending = self.requests.get_mut(tag)?;
-        (pending.hedge_at, pending.is_hedged) = (Some(hedge_at), true);
-        if is_free {
-            self.free_hedge_at = Some(now);
-            self.free_hedges.take_tokens(targets.len(), elapsed);
-        } else {
-            self.add_hedge_budget(-((targets.len() * cost) as f64), now);
+        let targets = self.select_targets(tag, max_count, now);
+        let first = *targets.first()?;
+        if (self.hedge_budget).try_spend(targets.len(), cost, may_be_free, elapsed) {
+            self.send_copies(tag, &targets, now);
+            let timer_start = self.set.streams[first].state.attempts[&tag].started_at;
+            let pending = self.requests.get_mut(tag)?;
+            pending.hedge_at =
+                Some(timer_start + HEDGE_TIMEOUT + self.set.selector.get_round_trip(first));
+            pending.is_hedged = true;
         }
         Some(())
     }
@@ -714,14 +617,10 @@ impl Dispatcher {
             if is_backlog && self.backlog_budget < cost && !is_idle() {
                 return;
             }
-            let Some(best) = (self.set.selector).find_best(|index| self.may_send(index, tag, now))
-            else {
-                if (self
-                    .set
-                    .selector
-                    .find_best(|index| !self.has_tried(index, tag)))
-                .is_some()
-                {
+            let selector = &self.set.selector;
+            let Some(best) = selector.find_best(|index| self.may_send(index, tag, now)) else {
+                let untried = selector.find_best(|index| !self.has_tried(index, tag));
+                if untried.is_some() {
                     return;
                 }
                 // It must not block the operator's other requests. The next sweep queues it again.
@@ -739,14 +638,13 @@ impl Dispatcher {
                 self.send_probe(index, tag, now);
             }
             self.requests.dequeue(tag);
-            self.backlog_budget = self
-                .backlog_budget
-                .saturating_sub(cost * usize::from(is_backlog));
+            self.backlog_budget -= self.backlog_budget.min(cost) * usize::from(is_backlog);
         }
     }
 
-    /// Unless its stream is failing, a probe is a request's only transmission, since a node that forwards nothing can still answer
-    /// a copy. While the `best` stream is late, or is new and untested, probes show whether other regions commit.
+    /// Unless its stream is failing, a probe is a request's only transmission, since a node that
+    /// forwards nothing can still answer a copy. While the `best` stream is late or untested, probes
+    /// show whether other regions commit.
     fn select_probe(
         &mut self,
         best: StreamIndex,
@@ -764,15 +662,18 @@ impl Dispatcher {
         self.set.select_challenger(operator, now)
     }
 
-    /// In an outage requests wait in the client, and the newest one tests a stream every 2 Δ.
-    fn probe_for_quorum(&mut self, now: Instant) -> Option<()> {
-        let (&tag, newest) =
-            (self.requests.requests.last_key_value()).filter(|_| now >= self.next_probe_at)?;
-        let index =
-            (self.set).select_next_probed(newest.request.get_author(), now, |set, index| {
-                let stream = &set.streams[index];
-                !stream.state.attempts.contains_key(&tag) && !newest.is_denied_by(stream.node)
-            })?;
+    /// While requests wait in the client, the newest one tests a failing stream every 2 Δ. That does
+    /// not depend on an outage, which one faulty node could hide by answering `overloaded`.
+    fn probe_failing_stream(&mut self, now: Instant) -> Option<()> {
+        let newest = self.requests.requests.last_key_value();
+        let (&tag, newest) = newest.filter(|_| now >= self.next_probe_at)?;
+        let is_eligible = |set: &StreamSet, index: StreamIndex| {
+            let stream = &set.streams[index];
+            set.selector.is_failing(index)
+                && !stream.state.attempts.contains_key(&tag)
+                && !newest.is_denied_by(stream.node)
+        };
+        let index = (self.set).select_next_probed(newest.request.get_author(), now, is_eligible)?;
         self.next_probe_at = now + 2 * DELTA + compute_size_delay(&newest.request);
         self.send_request(index, tag, now)
     }

@@ -3,6 +3,7 @@
 mod denial;
 pub mod dispatcher;
 mod driver;
+mod hedge_budget;
 mod requests;
 mod stream;
 pub mod stream_set;

@@ -45,6 +45,10 @@ impl PendingRequest {
         })
     }
 
+    pub fn has_failed_at(&self, node: NodeIndex) -> bool {
+        (self.failures.as_ref()).is_some_and(|failures| failures.has_failed(node))
+    }
+
     pub fn is_denied_by(&self, node: NodeIndex) -> bool {
         (self.failures.as_ref()).is_some_and(|failures| failures.denying_nodes.contains(node))
     }

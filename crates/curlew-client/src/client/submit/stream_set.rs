@@ -11,8 +11,10 @@ use rand::{Rng, RngExt, SeedableRng};
 use tokio::time::Instant;
 
 use super::Tag;
-use super::stream_state::StreamState;
-use super::timeouts::{CONNECT_INTERVAL, HEDGE_TIMEOUT, HISTORY_INTERVAL, PROMISED_LATENCY};
+use super::stream_state::{Attempt, StreamState};
+use super::timeouts::{
+    CONNECT_INTERVAL, HEDGE_TIMEOUT, HISTORY_INTERVAL, PROMISED_LATENCY, SWEEP_INTERVAL,
+};
 use crate::Connector;
 use crate::client::failure::{FailureKind, FailureTally, NodeFailure};
 use crate::client::placement::{MAX_CONNECTION_COUNT, estimate_round_trip, take_next_node};
@@ -175,6 +177,91 @@ impl StreamSet {
         Some(index)
     }
 
+    /// Returns whether the receipt is late. One that `has_won` has ended its request.
+    pub fn record_receipt(
+        &mut self,
+        index: StreamIndex,
+        attempt: &Attempt,
+        is_applied: bool,
+        has_won: bool,
+        now: Instant,
+    ) -> bool {
+        let (stream, selector) = (&mut self.streams[index], &mut self.selector);
+        let latency = now - attempt.started_at;
+        let is_late = latency > HEDGE_TIMEOUT + selector.get_round_trip(index);
+        (stream.receipt_at, stream.failure) = (now, None);
+        stream.state.grow_window(&attempt.request, is_late, now);
+        // The answer to a copy shows that a failing node works, but not how fast it is.
+        let is_sample = attempt.is_first || (has_won && !selector.is_failing(index));
+        if is_sample && is_applied && attempt.sent_at >= stream.failed_at {
+            selector.record_latency(index, latency, now - self.started_at);
+            self.is_searching = false;
+        }
+        if selector.is_failing(index) && !stream.state.is_draining {
+            match selector.are_all_failing() {
+                true if has_won => self.clear_failures(now),
+                false if !self.is_late(index, now) => self.selector.clear_failure(index),
+                _ => {}
+            }
+        }
+        is_late
+    }
+
+    pub fn record_refusal(
+        &mut self,
+        index: StreamIndex,
+        attempt: &Attempt,
+        failure: &NodeFailure,
+        now: Instant,
+    ) {
+        let is_overloaded = failure.kind == FailureKind::Overloaded;
+        if now >= attempt.started_at + SWEEP_INTERVAL {
+            // An honest node may take that long to find that it is overloaded.
+            self.record_delay(index, !is_overloaded, now);
+        }
+        let (stream, operator) = (&mut self.streams[index], attempt.request.get_author());
+        if is_overloaded {
+            stream.failure = Some((stream.node, failure.clone()));
+            stream.state.shrink_window(operator, now);
+        } else if !failure.is_denial() {
+            self.record_failure(index, failure.clone(), now);
+        } else if self.selector.are_all_failing() {
+            // The node judges requests again, even if it admits none.
+            self.clear_failures(now);
+        }
+    }
+
+    /// Stream `winner` has committed `attempt`, so the others must answer their earlier attempts of
+    /// that request. If it `is_whole_commit`, the cluster works, and that holds for all requests.
+    pub fn start_loss_timers(
+        &mut self,
+        winner: StreamIndex,
+        tag: Tag,
+        attempt: &Attempt,
+        is_whole_commit: bool,
+        now: Instant,
+    ) {
+        for (index, stream) in self.streams.iter_mut().enumerate() {
+            if index != winner && !stream.state.attempts.is_empty() {
+                let own_sent_at = (stream.state.attempts.get(&tag)).map(|own| own.sent_at);
+                let sent_until = (is_whole_commit.then_some(attempt.sent_at))
+                    .or(own_sent_at.filter(|time| *time <= attempt.sent_at));
+                if let Some(sent_until) = sent_until {
+                    let round_trips =
+                        [index, winner].map(|index| self.selector.get_round_trip(index));
+                    // The latency of a slow cluster varies more.
+                    let margin =
+                        (now - attempt.started_at).saturating_sub(HEDGE_TIMEOUT + round_trips[1]);
+                    let due_at = now
+                        + round_trips[0].saturating_sub(round_trips[1])
+                        + margin
+                        + SWEEP_INTERVAL;
+                    stream.state.start_loss_timer(sent_until, due_at);
+                }
+            }
+        }
+    }
+
     pub fn record_failure(&mut self, index: StreamIndex, failure: NodeFailure, now: Instant) {
         let stream = &mut self.streams[index];
         if !self.selector.is_failing(index) || stream.failed_at < stream.opened_at {
@@ -198,7 +285,7 @@ impl StreamSet {
     }
 
     /// Ends an outage, which explains the failures of all streams.
-    pub fn clear_failures(&mut self, now: Instant) {
+    fn clear_failures(&mut self, now: Instant) {
         self.selector.reset_backoffs(now - self.started_at);
         for (index, stream) in self.streams.iter().enumerate() {
             if stream.phase == Phase::Open {

@@ -574,6 +574,24 @@ fn commit_after_outage_despite_false_denial() {
 }
 
 #[test]
+fn commit_soon_after_outage_that_one_stream_hides() {
+    for seed in 0..40 {
+        let first_node = std::cell::OnceCell::new();
+        let rate = [1, 20][seed as usize / 2 % 2];
+        let run = Run::simulate(seed as usize % 2, seed, rate, 14_000, |sent| {
+            match sent.time_ms {
+                _ if *first_node.get_or_init(|| sent.node) == sent.node => {
+                    Refuse(FailureKind::Overloaded, 0)
+                }
+                FAULT_MS..10_000 => Refuse(FailureKind::Unavailable, 0),
+                _ => Commit(0),
+            }
+        });
+        run.check_latency(10_000..14_000, 100, 1000);
+    }
+}
+
+#[test]
 fn report_unavailable_although_most_streams_claim_overload() {
     let react = |sent: Transmission| match sent.node % 8 {
         ..5 => Refuse(FailureKind::Overloaded, 0),

@@ -7,7 +7,8 @@ from ipaddress import ip_address, ip_network
 import pytest
 
 from audit.client_calls import ROUTE, load_records
-from audit.processes import TIMEOUT_S
+from audit.faulty_proxy import refuse_call
+from audit.processes import TIMEOUT_S, wait_until
 from audit.test_python_writer import lose_write
 from curlew import Client, RequestError, Route
 
@@ -101,3 +102,17 @@ async def test_write_does_not_wait_for_batches_with_new_prefixes(full_proxy):
         assert outcomes == ["applied"] + [RequestError] * 100
         may_read.set()
         assert await asyncio.gather(*tasks) == [[RequestError] * 2] * 16
+
+
+async def test_write_beside_refused_one_outlasts_failed_reads(full_proxy):
+    async with Client(full_proxy.config, TIMEOUT_S) as client:
+        existing = await fill_table(client)
+        full_proxy.request_hooks["GetEntries"] = refuse_call
+        changes = [(prefix, ROUTE) for prefix in (*itertools.islice(PREFIXES, 20), existing)]
+        outcomes = asyncio.create_task(submit_concurrently(client, changes))
+        call_count = full_proxy.call_counts["GetEntries"] + 4 * len(
+            full_proxy.config.node_addresses
+        )
+        await wait_until("retries", lambda: full_proxy.call_counts["GetEntries"] > call_count)
+        full_proxy.request_hooks.clear()
+        assert await outcomes == [RequestError] * 20 + ["applied"]

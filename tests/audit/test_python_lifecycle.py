@@ -24,10 +24,12 @@ pytestmark = pytest.mark.xdist_group("python_lifecycle")
 
 PREFIXES = ip_network("10.0.0.0/8").subnets(new_prefix=24)
 PROGRAM_HEADER = f"""
-import asyncio, json, os, sys
+import asyncio, json, os, signal, sys
 from ipaddress import ip_address, ip_network
 from curlew import Client, ClientConfig, Route
 
+# The background job of a shell script inherits an ignored SIGINT.
+signal.signal(signal.SIGINT, signal.default_int_handler)
 client = Client(ClientConfig(None, **json.loads(sys.argv[1])), {TIMEOUT_S})
 prefix, route = ip_network(sys.argv[2]), Route((ip_address("192.0.2.1"),))
 """

@@ -3,13 +3,9 @@
 use std::sync::OnceLock;
 use std::time::Duration;
 
-use curlew_client::{Client, Error, Result};
-use curlew_scheduling::Backoff;
-use curlew_types::{DELTA, Height};
-use tokio::time::{Instant, sleep};
-
-/// The pause between the attempts of a read.
-const RETRY_BACKOFF: Backoff = Backoff::new(DELTA, DELTA.saturating_mul(10));
+use curlew_client::{Client, Result, retry_read};
+use curlew_types::Height;
+use tokio::time::Instant;
 
 pub struct Reads {
     /// It carries on without its height file, as a write must on a full disk.
@@ -37,24 +33,15 @@ impl Reads {
         read: impl Fn(Client) -> F,
     ) -> Result<T> {
         let (client, deadline) = (self.open_client()?, Instant::now() + self.retry_period);
-        let mut backoff = RETRY_BACKOFF;
-        loop {
-            let attempt = async {
-                // The height file lacks a receipt that came while it could not be written.
-                if is_fresh || client.get_minimum_height()? < receipt_height {
-                    Box::pin(client.read_fresh_certificate()).await?;
-                }
-                // Each wrapper up to the task would otherwise copy this large future.
-                Box::pin(read(client.clone())).await
-            };
-            match (attempt.await, backoff.record_failure()) {
-                (
-                    Err(Error::Unavailable(_) | Error::Overloaded(_) | Error::Behind { .. }),
-                    delay,
-                ) if Instant::now() + delay < deadline => sleep(delay).await,
-                (result, _) => return result,
+        let attempt = || async {
+            // The height file lacks a receipt that came while it could not be written.
+            if is_fresh || client.get_minimum_height()? < receipt_height {
+                Box::pin(client.read_fresh_certificate()).await?;
             }
-        }
+            // Each wrapper up to the task would otherwise copy this large future.
+            Box::pin(read(client.clone())).await
+        };
+        retry_read(deadline, attempt).await
     }
 
     fn open_client(&self) -> Result<&Client> {

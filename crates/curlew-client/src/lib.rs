@@ -34,5 +34,5 @@ pub use storage_warning::STORAGE_LOG_TARGET;
 pub use version_tag::VersionTag;
 pub use writer::{
     BatchCommit, BatchResult, BatchWriter, EarlierWrites, Pipeline, PlannedChange, QueueLock,
-    VersionPolicy, Write, WriteCommit, Writer,
+    VersionPolicy, Write, WriteCommit, Writer, retry_read,
 };

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_scheduling::{Backoff, add_jitter};
 use curlew_types::{DELTA, MAX_REQUEST_UPDATE_COUNT, OperatorKey};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep};
@@ -12,6 +11,7 @@ use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use super::batch_window::BatchWindow;
 use super::change::{BatchResult, PlannedChange, VersionPolicy};
+use super::retries::{Retries, is_transient};
 use super::write::Write;
 use super::{QueueLock, Writer};
 use crate::{Client, Error, RouteChange, SUBMIT_TIMEOUT};
@@ -22,8 +22,6 @@ const BATCH_INTERVAL: Duration = DELTA.checked_div(20).unwrap();
 const MAX_BATCH_UPDATE_COUNT: usize = 1000;
 /// Calls share a request, and with it a deadline, only if they were issued within this time.
 const MAX_BATCH_PERIOD: Duration = DELTA;
-/// The pause between a batch's attempts while the nodes are unavailable or overloaded.
-const RETRY_BACKOFF: Backoff = Backoff::new(DELTA, DELTA.saturating_mul(10));
 
 struct Call {
     changes: Vec<RouteChange>,
@@ -192,9 +190,10 @@ impl Submitter {
             callers.push(call.caller);
         }
         let mut write = Write::new(changes, VersionPolicy::Timestamp);
-        let mut retries = Retries::new(self.window.compute_deadline(issued_at));
+        let deadline = self.window.compute_deadline(issued_at);
+        let mut retries = Retries::new(deadline);
         let ranking = loop {
-            let result = (self.writer.rank_write(&mut write, Some(retries.deadline))).await;
+            let result = (self.writer.rank_write(&mut write, Some(deadline))).await;
             if !retries.wait_for_retry(result.as_ref().err()).await {
                 break result.map(drop);
             }
@@ -212,7 +211,11 @@ impl Submitter {
                 }
                 Err(error) => Err(error),
             };
-            let results = self.writer.split_result(write, result, change_counts).await;
+            let deadline = self.window.compute_deadline(issued_at);
+            let results = self
+                .writer
+                .split_result_until(write, result, change_counts, deadline)
+                .await;
             for (caller, result) in callers.into_iter().zip(results) {
                 caller.result.send(result).ok();
             }
@@ -251,37 +254,4 @@ fn count_sharing_calls(calls: &[Call]) -> usize {
             && call.issued_at <= calls[0].issued_at + MAX_BATCH_PERIOD
     });
     sharing_calls.count().max(1)
-}
-
-/// A retry does not make room in a table that some nodes have called full.
-fn is_transient(error: &Error) -> bool {
-    matches!(error, Error::Unavailable(_) | Error::Overloaded(_)) && !error.is_partial_refusal()
-}
-
-struct Retries {
-    deadline: Instant,
-    backoff: Backoff,
-}
-
-impl Retries {
-    fn new(deadline: Instant) -> Self {
-        Self {
-            deadline,
-            backoff: RETRY_BACKOFF,
-        }
-    }
-
-    /// Returns `false` at once if the attempt that ended with `error` is the last. A later one
-    /// needs time for an answer, or its error would name no cause.
-    async fn wait_for_retry(&mut self, error: Option<&Error>) -> bool {
-        if !error.is_some_and(is_transient) {
-            return false;
-        }
-        let delay = add_jitter(self.backoff.record_failure(), &mut rand::rng());
-        if Instant::now() + delay + 5 * DELTA > self.deadline {
-            return false;
-        }
-        sleep(delay).await;
-        true
-    }
 }

@@ -10,6 +10,7 @@ use tokio::time::Instant;
 
 use super::Writer;
 use super::change::{BatchCommit, BatchResult, WriteCommit};
+use super::retries::{Retries, retry_read};
 use super::undecided::iter_entries;
 use super::write::{Attempt, Write};
 use crate::{Error, Result};
@@ -27,9 +28,21 @@ impl Writer {
     /// caller that did not cause it again, with the same ranks.
     pub async fn split_result(
         &self,
+        write: Write,
+        result: Result<WriteCommit>,
+        change_counts: impl IntoIterator<Item = usize>,
+    ) -> Vec<BatchResult> {
+        self.split_result_until(write, result, change_counts, Instant::now())
+            .await
+    }
+
+    /// Like [`Self::split_result`], but repeats each read and request that fails before `deadline`.
+    pub(super) async fn split_result_until(
+        &self,
         mut write: Write,
         result: Result<WriteCommit>,
         change_counts: impl IntoIterator<Item = usize>,
+        deadline: Instant,
     ) -> Vec<BatchResult> {
         let is_undecided = result.as_ref().is_err_and(Error::is_partial_refusal);
         let is_refused = is_undecided || result.as_ref().is_err_and(Error::is_refusal);
@@ -44,7 +57,7 @@ impl Writer {
             });
         }
         if is_refused {
-            self.resubmit_valid_calls(&mut write, &mut calls, is_undecided)
+            self.resubmit_valid_calls(&mut write, &mut calls, is_undecided, deadline)
                 .await;
         }
         calls.into_iter().map(|call| call.result).collect()
@@ -57,10 +70,13 @@ impl Writer {
         write: &mut Write,
         calls: &mut [Call],
         is_undecided: bool,
+        deadline: Instant,
     ) -> Option<()> {
         // This read also learns an epoch that has changed the operator's policy.
         let prefixes = Vec::from_iter(write.changes.iter().map(|change| change.prefix));
-        let read = self.read_entries(&prefixes).await.ok()?;
+        let read = retry_read(deadline, || self.read_entries(&prefixes))
+            .await
+            .ok()?;
         let check_policy = self.build_policy_check().ok()?;
         let (mut replacing_calls, mut inserting_calls) = (Vec::new(), Vec::new());
         for call in calls.iter_mut().filter(|call| !call.indexes.is_empty()) {
@@ -73,10 +89,11 @@ impl Writer {
             }
         }
         if !replacing_calls.is_empty() {
-            self.submit_calls(write, &mut replacing_calls).await;
+            self.submit_calls(write, &mut replacing_calls, deadline)
+                .await;
         }
         if !is_undecided {
-            self.submit_calls_that_fit(write, &mut inserting_calls)
+            self.submit_calls_that_fit(write, &mut inserting_calls, deadline)
                 .await;
         }
         inserting_calls.retain(|call| {
@@ -84,15 +101,24 @@ impl Writer {
                 matches!(**error, Error::Refused(_)) || error.is_partial_refusal()
             }) && (write.changes[call.indexes.clone()].iter()).all(|change| change.route.is_none())
         });
-        self.withdraw_from_full_table(write, inserting_calls).await
+        self.withdraw_from_full_table(write, inserting_calls, deadline)
+            .await
     }
 
     /// Commits the longest run of leading `calls` for which the table has room, by bisection.
-    async fn submit_calls_that_fit(&self, write: &mut Write, calls: &mut [&mut Call]) {
+    async fn submit_calls_that_fit(
+        &self,
+        write: &mut Write,
+        calls: &mut [&mut Call],
+        deadline: Instant,
+    ) {
         let (mut start, mut end, mut call_count) = (0, calls.len(), calls.len());
         while start < end {
             let middle = start + call_count;
-            match self.submit_calls(write, &mut calls[start..middle]).await {
+            match self
+                .submit_calls(write, &mut calls[start..middle], deadline)
+                .await
+            {
                 None => start = middle,
                 Some(error) => {
                     end = if error.is_refusal() {
@@ -115,15 +141,20 @@ impl Writer {
         &self,
         write: &mut Write,
         calls: Vec<&mut Call>,
+        deadline: Instant,
     ) -> Option<()> {
         calls.first()?;
         while (write.assigner.as_ref()?.lock()).has_earlier_write(write.ranks[0]) {
             tokio::time::sleep(DELTA).await;
         }
         let announced_prefixes = self.find_undecided_announcements(write)?;
-        self.client.read_fresh_certificate().await.ok()?;
+        retry_read(deadline, || self.client.read_fresh_certificate())
+            .await
+            .ok()?;
         let prefixes = Vec::from_iter(write.changes.iter().map(|change| change.prefix));
-        let read = self.read_entries(&prefixes).await.ok()?;
+        let read = retry_read(deadline, || self.read_entries(&prefixes))
+            .await
+            .ok()?;
         let needs_tombstone = |index: &usize| {
             read.value[*index].is_some() || announced_prefixes.contains(&prefixes[*index])
         };
@@ -137,7 +168,7 @@ impl Writer {
             let indexes = Vec::from_iter(call.indexes.clone().filter(needs_tombstone));
             if !indexes.is_empty() {
                 write.attempt = Attempt::new(indexes.clone());
-                match self.submit_write(write, None).await {
+                match self.retry_write(write, deadline).await {
                     Ok(submitted) => commit = submitted,
                     Err(error) => {
                         call.result = Err(Arc::new(error));
@@ -180,10 +211,25 @@ impl Writer {
         Some(announcements.map(|(prefix, _)| prefix).collect())
     }
 
+    async fn retry_write(&self, write: &mut Write, deadline: Instant) -> Result<WriteCommit> {
+        let mut retries = Retries::new(deadline);
+        loop {
+            let result = self.submit_write(write, None).await;
+            if !retries.wait_for_retry(result.as_ref().err()).await {
+                return result;
+            }
+        }
+    }
+
     /// Submits `calls` as one request, sets their results, and returns its error.
-    async fn submit_calls(&self, write: &mut Write, calls: &mut [&mut Call]) -> Option<Arc<Error>> {
+    async fn submit_calls(
+        &self,
+        write: &mut Write,
+        calls: &mut [&mut Call],
+        deadline: Instant,
+    ) -> Option<Arc<Error>> {
         write.attempt = Attempt::new(calls.iter().flat_map(|call| call.indexes.clone()).collect());
-        let result = self.submit_write(write, None).await;
+        let result = self.retry_write(write, deadline).await;
         let (shared, mut start) = (result.map(Arc::new).map_err(Arc::new), 0);
         for call in calls {
             call.result = select_part(&shared, start..start + call.indexes.len());

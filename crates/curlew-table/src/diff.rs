@@ -8,9 +8,17 @@ pub(crate) fn iter_undominated<'a>(
     newer: &'a Node,
     older: &'a Node,
 ) -> impl Iterator<Item = EncodedRecord<'a>> {
+    iter_replacements(newer, older).map(|(record, _)| record)
+}
+
+/// Like [`iter_undominated`], with the record that `older` has for each key.
+pub(crate) fn iter_replacements<'a>(
+    newer: &'a Node,
+    older: &'a Node,
+) -> impl Iterator<Item = (EncodedRecord<'a>, Option<EncodedRecord<'a>>)> {
     iter_differing_leaves(newer, older).flat_map(|(leaf, older)| {
         let mut older_records = older.iter_leaf_records().peekable();
-        leaf.iter_leaf_records().filter(move |&record| {
+        leaf.iter_leaf_records().filter_map(move |record| {
             let older_record = if older.block.is_branch() {
                 older.find_record(&record.to_key())
             } else {
@@ -20,7 +28,8 @@ pub(crate) fn iter_undominated<'a>(
                 {}
                 older_records.next_if(|older| older.get_key() == record.get_key())
             };
-            older_record.is_none_or(|older| older.get_value() < record.get_value())
+            let is_newer = older_record.is_none_or(|older| older.get_value() < record.get_value());
+            is_newer.then_some((record, older_record))
         })
     })
 }

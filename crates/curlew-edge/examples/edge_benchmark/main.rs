@@ -4,6 +4,7 @@ mod drain;
 mod fan_out;
 #[path = "../../tests/edge/fixture.rs"]
 mod fixture;
+mod fleet;
 mod kernel;
 mod kernel_delay;
 mod process;
@@ -60,6 +61,11 @@ enum Command {
     Tree {
         #[arg(long, default_value_t = 3)]
         levels: usize,
+    },
+    /// Time to list the relays, and to confirm that all have a height
+    Fleet {
+        #[arg(long, default_value_t = 40_000)]
+        relays: usize,
     },
     /// One relay: load, lookups, a burst and a restart
     Relay,
@@ -125,6 +131,7 @@ async fn main() -> anyhow::Result<()> {
             kernel_delay::measure_kernel_delay(workload, Duration::from_secs(duration_s)).await
         }
         Command::Drain { lists } => drain::measure_drain(workload, lists).await,
+        Command::Fleet { relays } => fleet::measure_fleet(relays).await,
         Command::Storm { subscribers } => storm::measure_storm(workload, subscribers).await,
         Command::Subscribe { directory, count } => {
             fan_out::run_subscribers(load_connector(&directory)?, count).await

@@ -13,6 +13,7 @@ use rand::random_range;
 use crate::fixture::Fixture;
 
 pub const UPDATES_PER_SECOND: usize = 20_000;
+const CERTIFICATION_TIME_US: u64 = 5000;
 const REQUEST_SIZE: usize = 100;
 const ROUTE_COUNT: usize = 4096;
 
@@ -64,23 +65,24 @@ impl Workload {
     }
 
     pub fn generate_delta(&self, indexes: impl Iterator<Item = usize>) -> Delta {
-        self.generate_requests(indexes, REQUEST_SIZE)
+        self.generate_requests(indexes, REQUEST_SIZE, get_unix_time_us())
     }
 
     /// All updates have one version and operator.
     pub fn generate_request(&self, indexes: impl Iterator<Item = usize>) -> Delta {
-        self.generate_requests(indexes, usize::MAX)
+        self.generate_requests(indexes, usize::MAX, get_unix_time_us())
     }
 
     fn generate_requests(
         &self,
         indexes: impl Iterator<Item = usize>,
         request_size: usize,
+        version: u64,
     ) -> Delta {
-        let (mut version, mut operator_id) = (0, 0);
+        let mut operator_id = 0;
         let generate_record = |(position, index)| {
             if position % request_size == 0 {
-                (version, operator_id) = (get_unix_time_us(), random_range(0..1000));
+                operator_id = random_range(0..1000);
             }
             let route = match self.has_random_next_hops {
                 true => Route::new(&rand::random::<[[u8; 16]; 8]>().map(IpAddr::from), 0).ok(),
@@ -99,6 +101,22 @@ impl Workload {
         indexes.enumerate().map(generate_record).collect()
     }
 
+    /// The versions and the timestamp are the planned time of publication, so that a delay does not
+    /// include the signatures.
+    fn publish_updates(&self, fixture: &mut Fixture, publisher: &ViewPublisher) {
+        let time_us = get_unix_time_us() + CERTIFICATION_TIME_US;
+        let update_count = UPDATES_PER_SECOND / self.views_per_second as usize;
+        let indexes = (0..update_count).map(|_| random_range(0..self.prefix_count));
+        let delta = self.generate_requests(indexes, REQUEST_SIZE, time_us);
+        fixture.view_age_us = get_unix_time_us() as i64 - time_us as i64;
+        let adoption = fixture.certify_view(delta);
+        fixture.view_age_us = 0;
+        std::thread::sleep(Duration::from_micros(
+            time_us.saturating_sub(get_unix_time_us()),
+        ));
+        publisher.publish(adoption);
+    }
+
     /// Publishes the table, then updates and each delta sent to the result, until that is dropped.
     pub fn start_publishing(
         &self,
@@ -110,18 +128,14 @@ impl Workload {
         let (workload, mut deadline) = (self.clone(), Instant::now());
         std::thread::spawn(move || {
             loop {
-                let delta = match bursts.recv_timeout(deadline - Instant::now()) {
-                    Ok(burst) => burst,
+                match bursts.recv_timeout(deadline - Instant::now()) {
+                    Ok(burst) => publisher.publish(fixture.certify_view(burst)),
                     Err(RecvTimeoutError::Disconnected) => return,
                     Err(RecvTimeoutError::Timeout) => {
                         deadline += Duration::from_secs(1) / workload.views_per_second;
-                        let update_count = UPDATES_PER_SECOND / workload.views_per_second as usize;
-                        workload.generate_delta(
-                            (0..update_count).map(|_| random_range(0..workload.prefix_count)),
-                        )
+                        workload.publish_updates(&mut fixture, &publisher);
                     }
-                };
-                publisher.publish(fixture.certify_view(delta));
+                }
             }
         });
         sender

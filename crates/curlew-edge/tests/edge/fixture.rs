@@ -87,12 +87,13 @@ impl Fixture {
     pub fn certify_view(&mut self, delta: Delta) -> Adoption {
         let cluster = self.connector.get_cluster();
         let base = self.height;
+        let timestamp_us = get_unix_time_us().saturating_sub_signed(self.view_age_us);
         self.height = Height::new(cluster.get_epoch(), 0, base.sequence + 1);
         self.table = self.table.join_delta(&delta);
         let header = Header {
             cluster_hash: cluster.get_hash(),
             height: self.height,
-            timestamp_us: get_unix_time_us().saturating_sub_signed(self.view_age_us),
+            timestamp_us,
             root: self.table.get_root(),
         };
         let signers = (0..).zip(&self.node_keys[..cluster.get_quorum()]);

@@ -3,9 +3,11 @@
 //! A list is identified by its prefixes' candidates, which no lease or drain changes. So those move
 //! the list's traffic, and no route.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::ops::Deref;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use curlew_table::{NextHop, Prefix, Route};
@@ -25,13 +27,15 @@ const MAX_DELETED_OBJECT_COUNT: usize = 256;
 /// Most unresolved next hops in the status.
 const MAX_LISTED_NEXT_HOP_COUNT: usize = 100;
 
+/// The current action of a list. It is `None` if no next hop resolves: such routes are not in the kernel.
+pub(super) type SharedAction = Rc<RefCell<Option<Action>>>;
+
 #[derive(Default)]
 struct List {
     route_count: usize,
     /// The result of [`ListKey::select_route`].
     route: Option<Route>,
-    /// `None` if no next hop resolves. Such routes are not in the kernel.
-    action: Option<Action>,
+    action: SharedAction,
     /// Every gateway to which a next hop can resolve.
     gateways: Vec<IpAddr>,
     /// With the reason.
@@ -40,7 +44,7 @@ struct List {
 
 impl List {
     fn get_group_id(&self) -> Option<u32> {
-        match self.action {
+        match *self.action.borrow() {
             Some(Action::Object(id)) => Some(id),
             _ => None,
         }
@@ -66,6 +70,8 @@ pub(super) struct Lists {
     incomplete_lists: Vec<(bool, ListKey)>,
     /// Routes whose action has changed since the last [`Self::take_changed_route_count`].
     changed_route_count: usize,
+    /// False if every next hop resolves, which saves a pass over the lists for each status.
+    may_have_unresolved: bool,
     has_garbage: bool,
     has_gateway_change: bool,
     errors: ErrorReporter,
@@ -112,6 +118,7 @@ impl Lists {
             misdirected_groups: HashMap::default(),
             incomplete_lists: Vec::new(),
             changed_route_count: 0,
+            may_have_unresolved: false,
             has_garbage: true,
             has_gateway_change: true,
             errors,
@@ -120,7 +127,7 @@ impl Lists {
 
     pub fn get_action(&self, prefix: Prefix, candidates: CandidateSet) -> Option<Action> {
         let list = self.lists.get(&ListKey::new(prefix, candidates))?;
-        list.action.clone()
+        list.action.borrow().clone()
     }
 
     /// Adds the first view, and returns its number of routes. A list adopts the group of an earlier
@@ -148,7 +155,11 @@ impl Lists {
                 && let Some(route) = key.select_route(&self.selector)
                 && self.groups.adopt_group(id, route.get_next_hops(), resolver)
             {
-                self.lists.entry(key).or_default().action = Some(Action::Object(id));
+                self.lists
+                    .entry(key)
+                    .or_default()
+                    .action
+                    .replace(Some(Action::Object(id)));
             }
         }
         self.update_lists(resolver);
@@ -157,13 +168,19 @@ impl Lists {
         route_count
     }
 
-    pub fn add_route(&mut self, prefix: Prefix, candidates: CandidateSet, resolver: &Resolver) {
+    pub fn add_route(
+        &mut self,
+        prefix: Prefix,
+        candidates: CandidateSet,
+        resolver: &Resolver,
+    ) -> SharedAction {
         let key = ListKey::new(prefix, candidates);
-        if let Some(list) = self.lists.get_mut(&key) {
-            list.route_count += 1;
-        } else {
-            (self.update_list(key, resolver, Repair::Defer)).route_count = 1;
-        }
+        let list = match self.lists.get_mut(&key) {
+            Some(list) => list,
+            None => self.update_list(key, resolver, Repair::Defer),
+        };
+        list.route_count += 1;
+        Rc::clone(&list.action)
     }
 
     pub fn remove_route(&mut self, prefix: Prefix, candidates: CandidateSet) {
@@ -213,6 +230,7 @@ impl Lists {
     fn compare_lists(&mut self, resolver: &Resolver) {
         self.incomplete_lists.clear();
         self.misdirected_groups.clear();
+        self.may_have_unresolved = false;
         for key in Vec::from_iter(self.lists.keys().cloned()) {
             self.update_list(key, resolver, Repair::Defer);
         }
@@ -246,10 +264,11 @@ impl Lists {
         let list = self.lists.entry(key).or_default();
         self.has_gateway_change |= list.gateways != gateways;
         (list.route, list.gateways) = (route, gateways);
-        if list.action != action {
+        if list.action.replace(action.clone()) != action {
             self.changed_route_count += list.route_count;
         }
-        (list.action, list.unresolved_next_hops) = (action, unresolved_next_hops);
+        list.unresolved_next_hops = unresolved_next_hops;
+        self.may_have_unresolved |= action.is_none() || !list.unresolved_next_hops.is_empty();
         list
     }
 
@@ -325,6 +344,16 @@ impl Lists {
         Some((id.flatten()).map_or_else(build_direct_action, Action::Object))
     }
 
+    /// Returns whether some list's routes name their links themselves, and not through a group.
+    pub fn has_direct_routes(&self) -> bool {
+        (self.lists.values()).any(|list| {
+            matches!(
+                *list.action.borrow(),
+                Some(Action::Forward(_) | Action::Multipath(_))
+            )
+        })
+    }
+
     pub fn take_changed_route_count(&mut self) -> usize {
         std::mem::take(&mut self.changed_route_count)
     }
@@ -358,14 +387,23 @@ impl Lists {
         self.errors.check_result("delete a nexthop object", result);
     }
 
+    fn iter_possibly_unresolved(&self) -> impl Iterator<Item = &List> {
+        self.lists.values().take_while(|_| self.may_have_unresolved)
+    }
+
     pub fn count_unresolved_routes(&self) -> usize {
-        let lists = self.lists.values().filter(|list| list.action.is_none());
+        let lists = self
+            .iter_possibly_unresolved()
+            .filter(|list| list.action.borrow().is_none());
         lists.map(|list| list.route_count).sum()
     }
 
     pub fn list_unresolved_next_hops(&self) -> BTreeMap<IpAddr, &'static str> {
         let mut next_hops = BTreeMap::new();
-        for list in self.lists.values().filter(|list| list.route_count > 0) {
+        for list in self
+            .iter_possibly_unresolved()
+            .filter(|list| list.route_count > 0)
+        {
             let free_count = MAX_LISTED_NEXT_HOP_COUNT - next_hops.len();
             next_hops.extend(list.unresolved_next_hops.iter().copied().take(free_count));
         }

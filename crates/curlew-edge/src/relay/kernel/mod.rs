@@ -1,6 +1,7 @@
 //! Keeps a Linux routing table equal to the view, with each route's first usable next hop.
 
 mod backlog;
+mod changes;
 mod cleanup;
 mod compatibility_mode;
 mod groups;

@@ -16,8 +16,9 @@ use tokio::time::{Instant, sleep_until};
 
 use super::KernelConfig;
 use super::backlog::{Backlog, ViewToken};
+use super::changes::iter_changes;
 use super::groups::Groups;
-use super::lists::Lists;
+use super::lists::{Lists, SharedAction};
 use super::mirror::{KernelMirror, RouteMap};
 use super::pins::{PinInputs, Pins};
 use super::routes::{RouteListing, Routes, list_routes};
@@ -62,6 +63,7 @@ pub(super) struct Synchronizer {
     errors: ErrorReporter,
     /// Until the first view, the routes of the previous run keep forwarding.
     table: Option<SelectedTable>,
+    epoch: u64,
     resolver: Resolver,
     sources: SourceAddresses,
     /// As of the last computation of the pins.
@@ -73,6 +75,8 @@ pub(super) struct Synchronizer {
     pinned_routes: RouteMap,
     /// Prefixes that a view or another program has changed.
     backlog: Backlog,
+    /// The newest action of the prefixes that views have queued, which saves a lookup in the table.
+    queued_actions: HashMap<Prefix, Option<SharedAction>>,
     sweep: Option<Sweep>,
     /// Restarting the running sweep instead would starve the end of the table while a link flaps.
     next_sweep: Option<SweepRequest>,
@@ -102,6 +106,7 @@ impl Synchronizer {
             config,
             state,
             table: None,
+            epoch: 0,
             resolver: Resolver::default(),
             sources: SourceAddresses::default(),
             subscribed_source: None,
@@ -111,6 +116,7 @@ impl Synchronizer {
             pins,
             pinned_routes: RouteMap::new(),
             backlog: Backlog::default(),
+            queued_actions: HashMap::default(),
             sweep: None,
             next_sweep: None,
             repair_tokens: Vec::new(),
@@ -198,7 +204,14 @@ impl Synchronizer {
                 self.routes.forget_route(prefix);
                 self.backlog.add_write(vec![prefix], ViewToken::default());
             }
-            ForeignChange::AnyRoute => self.audit_at = Some(Instant::now()),
+            // A route that uses a group is deleted only with it, which `load_objects` finds.
+            ForeignChange::LinkRoutes
+                if self.table.is_some()
+                    && self.pinned_routes.is_empty()
+                    && !self.lists.has_direct_routes() => {}
+            ForeignChange::LinkRoutes | ForeignChange::AnyRoute => {
+                self.audit_at = Some(Instant::now())
+            }
         }
     }
 
@@ -221,6 +234,8 @@ impl Synchronizer {
 
     fn change_view(&mut self, view: &View, table: &SelectedTable) {
         let token = self.backlog.add_view(view.get_certificate().clone());
+        let epoch = view.get_height().epoch;
+        let is_same_epoch = std::mem::replace(&mut self.epoch, epoch) == epoch;
         let entry_count = table.get_table().get_entry_count();
         // This moves the traffic of a drained or expired origin, so it precedes all work per prefix.
         if !self
@@ -236,18 +251,15 @@ impl Synchronizer {
             return self.request_sweep(route_count.abs_diff(installed_count), [token]);
         };
         let mut writes = HashMap::<_, Vec<Prefix>>::default();
-        for prefix in table.list_changed_candidates(&previous) {
-            if let Some(candidates) = table.get_candidates(&prefix) {
-                self.lists.add_route(prefix, candidates, &self.resolver);
-            }
-            if let Some(candidates) = previous.get_candidates(&prefix) {
+        for change in iter_changes(table, &previous, is_same_epoch) {
+            let prefix = change.prefix;
+            let action =
+                (change.candidates).map(|set| self.lists.add_route(prefix, set, &self.resolver));
+            if let Some(candidates) = change.previous_candidates {
                 self.lists.remove_route(prefix, candidates);
             }
-            let entries = table.get_table().list_candidates(&prefix).into_iter();
-            let write_id = entries
-                .map(|(_, entry)| (entry.version, entry.operator_id))
-                .max();
-            writes.entry(write_id).or_default().push(prefix);
+            self.queued_actions.insert(prefix, action);
+            writes.entry(change.write_id).or_default().push(prefix);
         }
         for prefixes in writes.into_values() {
             self.backlog.add_write(prefixes, token.clone());
@@ -255,6 +267,7 @@ impl Synchronizer {
         // While updates outrun the kernel, a sweep bounds the backlog's memory.
         if self.backlog.get_prefix_count() > 2 * entry_count + BATCH_SIZE {
             let tokens = self.backlog.clear_writes();
+            self.queued_actions = HashMap::default();
             self.request_sweep(entry_count, tokens);
         }
     }
@@ -346,15 +359,21 @@ impl Synchronizer {
             self.request_sweep(0, tokens);
         }
         let routes = (self.backlog.take_prefixes(BATCH_SIZE).into_iter())
-            .filter(|prefix| !self.pinned_routes.contains_key(prefix))
-            .map(|prefix| {
-                let candidates = table.get_candidates(&prefix);
-                (
-                    prefix,
-                    candidates.and_then(|set| self.lists.get_action(prefix, set)),
-                )
-            });
+            .map(|prefix| match self.queued_actions.remove(&prefix) {
+                Some(action) => (prefix, action.and_then(|action| action.borrow().clone())),
+                None => {
+                    let candidates = table.get_candidates(&prefix);
+                    (
+                        prefix,
+                        candidates.and_then(|set| self.lists.get_action(prefix, set)),
+                    )
+                }
+            })
+            .filter(|(prefix, _)| !self.pinned_routes.contains_key(prefix));
         self.routes.write_routes(routes)?;
+        if self.queued_actions.is_empty() {
+            self.queued_actions.shrink_to(BATCH_SIZE);
+        }
         self.advance_sweep(&table)?;
         if !self.has_changes() && self.lists.has_garbage() {
             self.lists.collect_garbage();

@@ -36,6 +36,8 @@ const PORT_OFFSET: u32 = 12;
 /// What the kernel or another program may have changed among the relay's own routes.
 pub enum ForeignChange {
     Route(Prefix),
+    /// Any route that names a link or a source address itself.
+    LinkRoutes,
     AnyRoute,
 }
 
@@ -155,6 +157,7 @@ impl HostMonitor {
                         let socket = &self.netlink.socket;
                         while socket.recv(&mut buffer, libc::MSG_DONTWAIT).is_ok() {}
                         self.update = Update::Routes;
+                        self.report_change(ForeignChange::AnyRoute);
                     }
                     Err(error) => return Err(error),
                 }
@@ -246,7 +249,7 @@ impl HostMonitor {
             self.host.replace_rules(dump_rules()?);
             (self.gateways.iter_mut()).try_for_each(GatewayMonitor::load_entries)?;
             audit.request_dump();
-            self.report_change(ForeignChange::AnyRoute);
+            self.report_change(ForeignChange::LinkRoutes);
         }
         self.update = Update::Nothing;
         Ok(())

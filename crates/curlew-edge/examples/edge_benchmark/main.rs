@@ -18,6 +18,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::{Parser, Subcommand};
+use curlew_client::{ClientConfig, Connector};
 
 use crate::process::load_connector;
 use crate::workload::Workload;
@@ -56,6 +57,11 @@ enum Command {
     Transfers {
         #[arg(long, default_value_t = 334, value_parser = clap::value_parser!(u16).range(1..))]
         readers: u16,
+        /// Fetch from a running cluster's node, with this client configuration
+        #[arg(long)]
+        config: Option<PathBuf>,
+        #[arg(long, default_value_t = 0, requires = "config")]
+        node: u16,
     },
     /// Delay at each level of a chain of relays, and the CPU time of a relay
     Tree {
@@ -118,7 +124,15 @@ async fn main() -> anyhow::Result<()> {
             let update_interval = update_interval_ms.map(Duration::from_millis);
             fan_out::measure_fan_out(workload, subscribers, update_interval).await
         }
-        Command::Transfers { readers } => {
+        Command::Transfers {
+            readers,
+            config: Some(path),
+            node,
+        } => {
+            let connector = Connector::from_config(&ClientConfig::load(&path)?, Some(node))?;
+            transfers::run_readers(connector, node, readers.into()).await
+        }
+        Command::Transfers { readers, .. } => {
             transfers::measure_transfers(workload, readers.into()).await
         }
         Command::Tree { levels } => tree::measure_tree(workload, levels).await,
@@ -137,7 +151,7 @@ async fn main() -> anyhow::Result<()> {
             fan_out::run_subscribers(load_connector(&directory)?, count).await
         }
         Command::Fetch { directory, count } => {
-            transfers::run_readers(load_connector(&directory)?, count).await
+            transfers::run_readers(load_connector(&directory)?, 0, count).await
         }
         Command::Follow { directory, count } => tree::run_relays(&directory, count).await,
     }

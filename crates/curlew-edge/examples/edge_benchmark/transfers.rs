@@ -43,10 +43,10 @@ pub async fn measure_transfers(workload: Workload, reader_count: usize) -> Resul
     Ok(())
 }
 
-pub async fn run_readers(connector: Connector, count: usize) -> Result<()> {
+pub async fn run_readers(connector: Connector, node: u16, count: usize) -> Result<()> {
     let (start, mut readers) = (Instant::now(), JoinSet::new());
     for index in 0..count {
-        let connector = connector.clone().with_pinned_node(0)?;
+        let connector = connector.clone().with_pinned_node(node)?;
         readers.spawn(async move {
             if index < FOLLOWER_COUNT {
                 let mut follower = Follower::start(FollowerConfig::new(connector), None);
@@ -57,7 +57,7 @@ pub async fn run_readers(connector: Connector, count: usize) -> Result<()> {
                     start.elapsed()
                 );
             } else {
-                receive_snapshot(&connector).await?;
+                receive_snapshot(&connector, node).await?;
             }
             anyhow::Ok(start.elapsed())
         });
@@ -73,8 +73,8 @@ pub async fn run_readers(connector: Connector, count: usize) -> Result<()> {
     Ok(())
 }
 
-async fn receive_snapshot(connector: &Connector) -> Result<()> {
-    let channel = connector.connect_node(0)?;
+async fn receive_snapshot(connector: &Connector, node: u16) -> Result<()> {
+    let channel = connector.connect_node(node)?;
     let mut subscription = Subscription::open(channel.clone(), None, false).await?;
     let transfer_id = (subscription.receive_update().await?.transfer_id).context("no transfer")?;
     let receive_parts = async {

@@ -39,6 +39,23 @@ The gateway's importer for an origin is new code, under half the size of the old
 
 `cargo bench -p curlew-types` drains one origin of 500,000 prefixes with two candidates each. Finding the prefixes that enter or leave the longest match takes 52 ms, and updating the lookup index 154 ms. A next hop costs the same.
 
+## Two sites
+
+Two BIRD routers announced the same 500,000 prefixes, each through its gateway, to four nodes with leases of 3 s. One relay fed a kernel, through which a datagram went every 20 ms.
+It was a development build on a machine with a load of 80 to 170 on 32 cores, and 2% steal time.
+
+| Event | Trials | Time until the kernel had moved all routes |
+| --- | --- | --- |
+| A drain or an undrain, of the origin or of its next hop | 20 | 16 to 56 ms after the command, which took 0.38 to 0.47 s. No datagram was lost. |
+| The primary's router and gateway are killed | 7 | 2.0 to 2.8 s in six, at most 60 ms after a node showed the expiry. One took 7.4 s, although the node showed it after 2.3 s. That run did not sample the relay, so the cause is unknown. |
+| They restart | 7 | 7.5 to 9.0 s, mostly for the router's 500,000 announcements. The gateway submitted no route. |
+| The gateway's region is cut off | 2 | 2.4 and 2.7 s |
+| The cut heals | 2 | 3.5 s, and 6.4 s with the doubled hold-down |
+| The router's link goes down, with a probe | 2 | 0.75 and 0.78 s |
+| The same without a probe | 1 | Not within 30 s: the gateway ran on another host, and renewed within the hold time of 90 s. |
+
+The kernel deleted no route in any trial.
+
 ## Left open
 
 - The candidates of a removed origin are never collected.

@@ -193,6 +193,30 @@ fn select_canary_only_with_its_label() {
 }
 
 #[test]
+fn prefer_site_of_own_region_among_equal_candidates() {
+    let cluster = TestCluster::start("--nodes 4 --origins 2");
+    let regions = cluster
+        .open_client()
+        .get_cluster()
+        .get_file()
+        .regions
+        .clone();
+    change_cluster_file(&cluster, |plan| {
+        for (origin, region) in plan.origins.iter_mut().zip(&regions[..2]) {
+            (origin.distance, origin.lease_s, origin.region) = (10, 0, Some(region.clone()));
+        }
+    });
+    add_route(&cluster, PREFIX, "192.0.2.1", "origin-1");
+    add_route(&cluster, PREFIX, "192.0.2.2", "origin-2");
+    let config = cluster.read_file("net/client.toml");
+    for (region, expected) in regions.iter().zip(["origin-1", "origin-2"]) {
+        cluster.write_file("net/region.toml", config.replace(&regions[0], region));
+        let arguments = format!("get {PREFIX} --config net/region.toml");
+        assert_eq!(read_selection(&cluster, &arguments)[0], expected);
+    }
+}
+
+#[test]
 fn submit_nothing_for_unknown_or_forbidden_origin() {
     let cluster = TestCluster::start("--nodes 4 --origins 2");
     change_cluster_file(&cluster, |plan| {

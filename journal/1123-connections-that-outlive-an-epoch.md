@@ -1,0 +1,19 @@
+# Connections that outlive an epoch
+
+**Problem.** An epoch change stopped writes for 2 to 5 s, and one at Peak failed 23,984 updates ([961](961-the-matrix-at-peak.md)). [693](693-latency-of-an-epoch-change.md) had split it: 0.49 s for the coordinator,
+0.41 s for new links, 0.12 s for the election, and the rest for 1,000 clients that reconnected and hedged at once.
+
+| What stays | How | Rejected, without a measurement |
+| --- | --- | --- |
+| Clients' connections and calls | The server replaces its TLS configuration and routes, and closes only revoked credentials, retired keys and tokens. It verifies chains again only if an authority is gone. | Verifying every connection again costs a signature each |
+| Admitted requests | The old ingress hands them to the new one, which verifies them under the new file and checks their deadlines. Its refusals are `unavailable`, since the seal may have decided the request. | One ingress with a replaceable cluster could submit a request that it had verified under the old file |
+| Links between nodes | Each stream's first byte has its sender's count of epochs since the handshake. The later end holds up to 64 KiB of early messages, and a link whose peer does not follow within 1 s is closed. | An announcement before `Connected` costs half a round trip. Streams are unordered, so it would still need a tag. |
+
+**What the closing had done silently.** It told idle clients of the new epoch, so each stream now gets a response with `epoch`. And it ended the coordinator's calls before the node removed its stored starts.
+A late call could now have written a boot nonce after that removal, so a lock ends them.
+
+**Two costs that appeared by reading the path.** All streams of a client announce the epoch together, and each started a download of the file: now one does, and another after 200 ms.
+Storing the file parsed those of all earlier epochs, in the pause: now it only checks that they exist. Neither was measured alone.
+
+**Not in the product: a vote for term 1 at the epoch's start.** The first election waits for a heartbeat, its acknowledgment and the complaints. A vote in the first heartbeat gave windows of 1,524, 1,360, 1,278 and 1,312 ms in
+`simulate-load epoch --nodes 16 --rate 2000 --duration-s 9` with seeds 1 to 4, against 1,474, 1,562, 1,482 and 1,422. The simulator still restarts the processes at an epoch change, so it overstates both.

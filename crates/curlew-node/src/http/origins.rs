@@ -1,6 +1,6 @@
 //! The leases and drains of the served view, for the status page and the metrics.
 
-use curlew_types::{OriginState, OriginStates};
+use curlew_types::{Availability, OriginState, OriginStates};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
@@ -33,10 +33,12 @@ pub(super) fn register_origin_gauges(registry: &mut Registry, shared: &Shared) {
         return;
     };
     let [stale, drained] = [(); 2].map(|()| Family::<_, Gauge>::default());
-    for state in &states.origins {
-        let labels = [("origin", state.origin.name.clone())];
-        stale.get_or_create(&labels).set(state.availability.is_stale.into());
-        drained.get_or_create(&labels).set(state.availability.is_drained.into());
+    let origins = states.origins.iter().map(|state| (state.origin.name.clone(), state.availability));
+    // With `default`, which is always live, every cluster has the series that the alerts read.
+    for (name, availability) in origins.chain([("default".into(), Availability::default())]) {
+        let labels = [("origin", name)];
+        stale.get_or_create(&labels).set(availability.is_stale.into());
+        drained.get_or_create(&labels).set(availability.is_drained.into());
     }
     registry.register("origin_stale", "1 while the origin's lease is not live", stale);
     registry.register("origin_drained", "1 while the origin is drained", drained);

@@ -71,7 +71,7 @@ fn name_hidden_lost_disk_and_the_node_that_must_return() {
 
 #[test]
 fn export_version_and_every_metric_that_an_alert_uses() {
-    let cluster = TestCluster::start("--nodes 4 --origins 1");
+    let cluster = TestCluster::start("--nodes 4");
     let (mut addresses, mut children) = (vec![cluster.get_http_address(0)], Vec::new());
     let gateway = format!(
         "bgp --local-as 65000 --peer-as 65000 --router-id 192.0.2.1 --peer 127.0.0.1 --listen {} --export --http-listen",

@@ -9,6 +9,7 @@ use curlew_client::get_unix_time_us;
 use curlew_edge::{KernelConfig, Relay, RelayConfig};
 use curlew_server::ServerOptions;
 use curlew_table::{Delta, Entry, Prefix, Record, Route};
+use curlew_types::View;
 use netlink_packet_route::route::RouteFlags;
 use netlink_sys::Socket;
 use tokio::time::{interval, sleep};
@@ -83,12 +84,18 @@ pub async fn measure_kernel_delay(workload: Workload, duration: Duration) -> Res
         Prefix::from(address),
         entry,
     )]))?;
+    let has_route = |view: &Option<View>| {
+        view.iter()
+            .any(|view| view.get_table().get_entry(&address.into()).is_some())
+    };
+    relay.watch_views().wait_for(has_route).await?;
+    let view_delay = sent_at.elapsed();
     while get_route(&socket, address, RouteFlags::empty())?.is_empty() {
         sleep(POLL_INTERVAL).await;
     }
     let (delay, pending_count) = (sent_at.elapsed(), relay.get_kernel_status().pending_count);
     println!(
-        "one route behind a rewrite: {delay:.2?}, with {pending_count} prefixes still pending"
+        "one route behind a rewrite: in the view after {view_delay:.2?}, in the kernel after {delay:.2?}, with {pending_count} prefixes still pending"
     );
     wait_until_idle(&relay).await;
     println!("the whole rewrite: {:.2?}", start.elapsed());

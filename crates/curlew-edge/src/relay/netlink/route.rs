@@ -17,7 +17,7 @@ use netlink_packet_route::route::{
 };
 use netlink_packet_route::{AddressFamily, RouteNetlinkMessage};
 
-use super::ipv6_turns::Turn;
+use super::ipv6_turns::{DUMP_TURN_ROUTE_COUNT, Turn};
 use super::{RawMessage, dump_objects, parse_message};
 use crate::KernelConfig;
 
@@ -199,8 +199,13 @@ pub fn dump_routes<T>(
         request.header.protocol = protocol.into();
         request.attributes.push(RouteAttribute::Table(table_id));
         let mut turn = (family == AddressFamily::Inet6).then(Turn::acquire);
+        let mut route_count = 0;
         let parse_in_turn = |message: &RawMessage| {
-            if turn.take_if(|turn| turn.is_over()).is_some() {
+            route_count += 1;
+            if turn
+                .take_if(|_| route_count % DUMP_TURN_ROUTE_COUNT == 0)
+                .is_some()
+            {
                 turn = Some(Turn::acquire());
             }
             parse(message)

@@ -14,23 +14,24 @@ use tonic::service::Routes;
 use super::State;
 use crate::Result;
 
-/// The returned future owns the server. In each epoch it disconnects the holders of revoked credentials.
+/// The returned future owns the server. At an epoch change, the server disconnects the holders of
+/// revoked credentials, and keeps its deltas for the others.
 pub(super) fn start_server(
     listener: TcpListener,
     mut connector: Connector,
     state: Arc<State>,
 ) -> Result<impl Future<Output = io::Result<()>>> {
-    let build_config = |connector: &Connector| {
+    let build_tls_config = |connector: &Connector| {
         tls::build_server_config(connector.get_cluster(), connector.get_credential())
     };
-    let publisher = state.publisher.clone();
     let routes = Routes::new(ClusterFilesServer::new(connector.get_chain().clone()));
+    let publisher = state.publisher.clone();
     let routes = add_health_service(routes, move |service| {
         matches!(service, "" | views_server::SERVICE_NAME).then(|| state.check_readiness().is_ok())
     });
     let server = GrpcServer::start(
         listener,
-        build_config(&connector)?,
+        build_tls_config(&connector)?,
         &publisher,
         routes,
         ServerOptions::default(),
@@ -38,14 +39,12 @@ pub(super) fn start_server(
     Ok(async move {
         loop {
             connector.wait_until_outdated().await;
-            let next = connector.to_newest_epoch();
-            let revocations = tls::Revocations::new(connector.get_cluster(), next.get_cluster());
-            server.enter_epoch(
-                build_config(&next).map_err(io::Error::other)?,
-                Default::default(),
-                &revocations.map_err(io::Error::other)?,
-            );
-            connector = next;
+            let previous = Arc::clone(connector.get_cluster());
+            connector = connector.to_newest_epoch();
+            let revocations = tls::Revocations::new(&previous, connector.get_cluster())
+                .map_err(io::Error::other)?;
+            let tls_config = build_tls_config(&connector).map_err(io::Error::other)?;
+            server.enter_epoch(tls_config, Default::default(), &revocations);
         }
     })
 }

@@ -182,3 +182,28 @@ async fn store_no_tombstone_that_only_the_change_across_a_collection_holds() {
         next.view.get_height()
     );
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn follow_upstream_relay_through_epoch_change_without_transfer() {
+    let ((mut fixture, server), directory) = (start_cluster(), tempdir().unwrap());
+    let mut config = fixture.build_relay_config(&directory);
+    config.grpc_listen = Some(([127, 0, 0, 1], 0).into());
+    let upstream = Relay::start(config).await.unwrap();
+    let held_view = fixture.publish_view(&[&server], generate_routes(1, 0..10));
+    wait_for_install(&upstream, &held_view).await;
+    wait_for_install(
+        &upstream,
+        &fixture.publish_view(&[&server], generate_routes(2, 0..10)),
+    )
+    .await;
+    fixture.change_epoch().await;
+    let view = fixture.publish_view(&[&server], generate_routes(3, 0..10));
+    wait_for_install(&upstream, &view).await;
+    drop(server);
+
+    let mut config = FollowerConfig::new(fixture.connector.clone());
+    config.upstream_relays = vec![upstream.get_grpc_address().unwrap().to_string()];
+    let mut follower = Follower::start(config, Some(held_view));
+    follow_to_view(&mut follower, &view).await;
+    assert_eq!(follower.watch_status().borrow().transfer_count, 0);
+}

@@ -6,6 +6,7 @@ use std::process::Stdio;
 use serde_json::{Value, json};
 
 use crate::support::{ChildGuard, TestCluster, wait_until};
+use crate::tables::{fetch_json, fetch_text};
 
 /// Returns the relay and the address at which it serves others.
 fn start_relay(cluster: &TestCluster, name: &str, options: &str) -> (ChildGuard, String) {
@@ -76,6 +77,30 @@ fn confirm_delivery_through_tree_and_name_stopped_relay() {
         10,
     );
     assert_eq!(result["delivery"]["laggards"][0]["name"], "leaf");
+    let address = cluster.get_http_address(1);
+    let summary = wait_until("the status page lists the silent relay", || {
+        fetch_json(&address, "/v1/relays").filter(|summary| summary["silent_count"] == 1)
+    });
+    assert_eq!(
+        (&summary["relay_count"], &summary["laggards"][0]["name"]),
+        (&json!(2), &json!("leaf"))
+    );
+    wait_until("exactly one node exports the running relay", || {
+        let pages =
+            (0..4).filter_map(|node| fetch_text(&cluster.get_http_address(node), "/metrics"));
+        let lines =
+            Vec::from_iter(pages.flat_map(|page| Vec::from_iter(page.lines().map(String::from))));
+        let count_lines = |line: &str| lines.iter().filter(|other| *other == line).count();
+        (["curlew_server_relays 0", "curlew_server_relays 1"].map(count_lines) == [3, 1])
+            .then_some(())
+    });
+
+    // `route stream` prints no certificate, and waits at the end of its input.
+    let mut stream = cluster.build_command("route stream --wait-for-relays --relay-timeout-ms 500");
+    let output = stream.stdin(Stdio::null()).output().unwrap();
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert_eq!(output.status.code(), Some(10), "{message}");
+    assert!(message.contains("the laggards are leaf"), "{message}");
 
     // A restart replaces the silent process.
     let (leaf, _) = start_relay(&cluster, "leaf", "");

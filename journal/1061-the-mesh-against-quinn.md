@@ -53,6 +53,10 @@ The fraction of datagrams dropped, in the first 5 s and in the next 20 s, with t
 With that limit of 25%, 2 of 25 runs regained the full rate too late after congestion, so it is 50%. Four real nodes behind nftables policers of 2 Mbit/s lost 23% and 30% of their bytes during an
 import, instead of 64%, and sent 38 MB instead of 74. The import took as long.
 
+That was not enough: three more runs lost 22%, 31% and 34%, and the limit is a third. The window grew back between the bursts of successive terms. Now a repeated signal without a queue marks the path as
+policed for 10 s. Meanwhile every signal counts as repeated, and the window grows only to a multiple of what a round delivered. Bursts of 700 KB every 7 s lost 59% before, and 31%, 24% and 16% with a multiple
+of 2, 1.5 and 1.25. We chose 1.5, since 1.25 also cost a quarter of the rate at 10% random loss. Five runs on real nodes then lost 22%, 22%, 22%, 26% and 29%.
+
 **Cost.** Random loss above the tolerated 10% now slows a connection more. Of 508 KB/s offered, 15%, 20% and 30% loss leave 198, 101 and 57 KB/s, instead of 501, 336 and 248. Control messages bypass the window.
 One burst of 1.5 MB into a policer still loses 65% (84% before), since it has left before the first acknowledgment returns.
 

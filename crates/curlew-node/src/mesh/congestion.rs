@@ -3,6 +3,7 @@
 //! The window starts at its maximum, so there is no slow start. It shrinks only on more loss than
 //! a lossy path explains, and it tolerates less loss while the round trip shows a queue. It grows
 //! slowly behind a queue and quickly without one, whether or not the connection uses it.
+//! Only behind a policer, which would drop the next burst, does an unused window stay small.
 
 use std::any::Any;
 use std::sync::Arc;
@@ -42,6 +43,12 @@ const MAX_SLOW_GROWTH_FRACTION: f64 = 0.25;
 
 /// A congestion signal within this many round trips of the last one shows a lasting limit.
 const REPEATED_SIGNAL_ROUND_COUNT: f64 = 4.0;
+
+/// After such a signal without a queue, the path counts as policed for this long.
+const POLICED_DURATION: Duration = Duration::from_secs(10);
+
+/// On a policed path the window grows only one step beyond what a round has delivered, or to this.
+const POLICED_IDLE_WINDOW_BYTES: f64 = 48.0 * DATAGRAM_BYTES as f64;
 
 /// Slow growth treats the window as this much larger, so that competing windows converge.
 const SLOW_GROWTH_OFFSET_BYTES: f64 = 16.0 * DATAGRAM_BYTES as f64;
@@ -90,6 +97,7 @@ pub(super) struct CongestionState {
     decreased_at: Instant,
     acknowledged_at: Instant,
     lossy_until: Instant,
+    policed_until: Instant,
 }
 
 impl CongestionState {
@@ -106,6 +114,7 @@ impl CongestionState {
             decreased_at: now,
             acknowledged_at: now,
             lossy_until: now,
+            policed_until: now,
         }
     }
 
@@ -178,7 +187,18 @@ impl CongestionState {
             let fraction = (FAST_GROWTH_FRACTION * round_index).min(MAX_FAST_GROWTH_FRACTION);
             self.window_bytes * (1.0 + fraction).powf(round_count)
         };
-        self.window_bytes = window_bytes.min(MAX_WINDOW_BYTES);
+        let max_window_bytes = if now < self.policed_until {
+            ((1.0 + MAX_FAST_GROWTH_FRACTION) * self.get_delivered_bytes())
+                .max(POLICED_IDLE_WINDOW_BYTES.max(self.window_bytes))
+        } else {
+            MAX_WINDOW_BYTES
+        };
+        self.window_bytes = window_bytes.min(max_window_bytes).min(MAX_WINDOW_BYTES);
+    }
+
+    /// Returns what one of the last two rounds has delivered, whichever is more.
+    fn get_delivered_bytes(&self) -> f64 {
+        self.delivered_bytes[0].max(self.delivered_bytes[1]) as f64
     }
 
     fn record_loss(&mut self, now: Instant, sent_at: Instant, byte_count: u64) {
@@ -192,10 +212,14 @@ impl CongestionState {
         if self.excess_loss_bytes < MAX_EXCESS_LOSS_BYTES.min(self.window_bytes / 4.0) {
             return;
         }
-        let delivered_bytes = self.delivered_bytes[0].max(self.delivered_bytes[1]) as f64;
+        let delivered_bytes = self.get_delivered_bytes();
         let policy = self.get_policy();
-        let is_repeated = self.is_window_reduced()
-            && self.count_rounds(now - self.decreased_at) < REPEATED_SIGNAL_ROUND_COUNT;
+        let is_repeated = now < self.policed_until
+            || self.is_window_reduced()
+                && self.count_rounds(now - self.decreased_at) < REPEATED_SIGNAL_ROUND_COUNT;
+        if is_repeated && !self.has_queue() {
+            self.policed_until = now + POLICED_DURATION;
+        }
         let min_factor = policy.min_decrease_factors[usize::from(is_repeated)];
         self.window_bytes = (policy.decrease_factor * delivered_bytes.min(self.window_bytes))
             .max(min_factor * self.window_bytes)

@@ -416,6 +416,23 @@ fn back_off_behind_policer() {
 }
 
 #[test]
+fn remember_policer_between_bursts_and_regain_full_rate_without_it() {
+    let path = Path {
+        bytes_per_ms: 250.0,
+        policer_burst_ms: Some(1000.0),
+        ..FAST_PATH
+    };
+    let mut simulation = Simulation::new(path, 1, PROPOSER_WINDOW_BYTES);
+    let loads = [(Control, 200, 100), (Stream, 700_000, 7000)];
+    simulation.run_loads(7000, &loads);
+    let fraction = simulation.run_loads(70_000, &loads).get_overflow_fraction();
+    assert!(fraction < 0.33, "{fraction}");
+    simulation.path = FAST_PATH;
+    simulation.run_loads(12_000, &[]);
+    assert_full_rate(&mut simulation, 250);
+}
+
+#[test]
 fn grant_no_further_credit_while_earlier_credit_is_unused() {
     let window_bytes = get_default_window_bytes(4);
     let mut simulation = Simulation::new(FAST_PATH, 1, window_bytes);

@@ -149,9 +149,12 @@ impl PeerSelector {
             // All peers are slow, so a slow probe proves nothing about its peer.
             self.reset_backoffs(now);
         }
-        let is_slow = latency > self.min_hedge_timeout;
-        let max_round_trip = round_trip
-            .max((latency - latency.min(self.min_hedge_timeout / 2)) * u32::from(is_slow));
+        // A probe of another region may delay its request, so it must promise a clear gain.
+        let max_round_trip = match latency > self.min_hedge_timeout {
+            true => latency - self.min_hedge_timeout / 2,
+            false => round_trip,
+        };
+        let max_round_trip = max_round_trip.saturating_sub(self.min_hedge_timeout / 8);
         let get_due_time = |peer: &Peer| match peer.is_failing {
             true => Some(peer.copy_at),
             false => (peer.round_trip <= max_round_trip).then_some(peer.probe_at),
@@ -203,7 +206,7 @@ impl PeerSelector {
 
     /// `peer` has delayed requests. Demotes it and its `neighbors`, which may have the same fault.
     /// After a first delay they are all probed soon. After another, `peer` is held down if it
-    /// `is_proven` that the cluster was not slow.
+    /// `is_proven` that the cluster was not slow, and otherwise skips one probe.
     pub fn record_delay(
         &mut self,
         peer: usize,
@@ -219,8 +222,14 @@ impl PeerSelector {
                 self.peers[index].probe_at = now;
             }
         }
-        if is_proven && !is_first {
-            self.peers[peer].probe_at = now + HOLD_DOWN;
+        if !is_first {
+            let peer = &mut self.peers[peer];
+            let delay = if is_proven {
+                HOLD_DOWN
+            } else {
+                peer.backoff.get_delay()
+            };
+            peer.probe_at = now + delay;
         }
     }
 

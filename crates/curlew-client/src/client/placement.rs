@@ -8,9 +8,9 @@ use curlew_types::{DELTA, NodeIndex};
 use crate::Connector;
 
 /// Of a client's request streams, and of its connections for reads.
-pub const MAX_CONNECTION_COUNT: usize = 10;
+pub const MAX_CONNECTION_COUNT: usize = 9;
 /// The connections to the client's own region. With eight regions, each other one gets one too.
-const HOME_INDEXES: [usize; 3] = [0, 1, 9];
+const HOME_CONNECTION_COUNT: usize = 2;
 
 /// Removes the node for connection `index` from `unused_nodes`, which is not empty: the first in the
 /// own region, or else the first in a region that has the fewest `used_nodes`.
@@ -26,7 +26,7 @@ pub fn take_next_node(
     let position = (0..unused_nodes.len()).min_by_key(|&position| {
         let region = cluster.get_region(unused_nodes[position]);
         let is_home = region == connector.get_region();
-        (is_home != HOME_INDEXES.contains(&index), counts[region])
+        (is_home != (index < HOME_CONNECTION_COUNT), counts[region])
     });
     (position.and_then(|position| unused_nodes.remove(position))).expect("a node is unused")
 }

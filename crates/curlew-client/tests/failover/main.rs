@@ -172,7 +172,7 @@ async fn share_streams_among_clients_of_one_connector() {
 async fn keep_streams_across_epoch_change() {
     let mock = MockCluster::start().await;
     let (client, key) = (mock.open_client(), &mock.generated.operator_keys[0]);
-    while client.get_submit_counts().opened_stream_count < 10 {
+    while client.get_submit_counts().opened_stream_count < 9 {
         submit_route(&client, key, 0).await.unwrap();
         tokio::time::sleep(Duration::from_millis(200)).await;
     }
@@ -182,7 +182,7 @@ async fn keep_streams_across_epoch_change() {
         assert_eq!(commit.certificate.get_height().epoch, 2);
     }
     assert_eq!(client.get_cluster().get_epoch(), 2);
-    assert_eq!(client.get_submit_counts().opened_stream_count, 10);
+    assert_eq!(client.get_submit_counts().opened_stream_count, 9);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -25,8 +25,8 @@ const BACKLOG_DIVISOR: usize = 8;
 const REPEATED_HEDGE_STREAM_COUNT: usize = 3;
 /// So many of the oldest requests may be hedged without a budget, or one if any is large.
 const FREELY_HEDGED_REQUEST_COUNT: usize = 4;
-/// If so many denials are fewer than f + 1, nodes without a stream are asked too.
-const MAX_DENIAL_COUNT: usize = 7;
+/// Nodes without a stream are asked once so many streams, and all that work, have denied a request.
+const MIN_DENIAL_COUNT: usize = 4;
 
 pub enum Command {
     /// Replaces the stream's connection, if it has one.
@@ -45,9 +45,9 @@ pub struct Dispatcher {
     hedge_budget: HedgeBudget,
     /// The cost of the backlog that may be sent.
     backlog_budget: usize,
-    /// The greatest height of any receipt, and when the last two receipts that raised it arrived.
+    /// The greatest height of any receipt, a time at which its node had not reached it, and its arrival.
     max_height: Height,
-    certified_at: [Instant; 2],
+    certified_between: [Instant; 2],
     /// The last progress of a large request or receipt on a slow link.
     progress_at: Option<Instant>,
     next_probe_at: Instant,
@@ -69,7 +69,7 @@ impl Dispatcher {
             hedge_budget: HedgeBudget::new(),
             backlog_budget: 0,
             max_height: Height::default(),
-            certified_at: [now; 2],
+            certified_between: [now; 2],
             progress_at: None,
             next_probe_at: now,
             next_sweep_at: None,
@@ -205,9 +205,12 @@ impl Dispatcher {
         let Some(attempt) = self.remove_attempt(index, tag) else {
             return;
         };
+        let proven_sent_at = &mut self.set.streams[index].proven_sent_at;
         if height > self.max_height {
-            (self.max_height, self.certified_at) = (height, [self.certified_at[1], now]);
+            let start = self.certified_between[0].max(*proven_sent_at);
+            (self.max_height, self.certified_between) = (height, [start, now]);
         }
+        *proven_sent_at = attempt.sent_at.max(*proven_sent_at);
         let was_outage = self.set.selector.are_all_failing();
         let is_late =
             (self.set).record_receipt(index, &attempt, is_applied, pending.is_some(), now);
@@ -329,21 +332,6 @@ impl Dispatcher {
             self.requests.remove(tag);
             return self.commands.push(Command::Fail(tag, error));
         }
-        let cluster = connector.get_cluster();
-        if (MAX_DENIAL_COUNT..=cluster.get_max_faulty_count())
-            .contains(&failures.denying_nodes.len())
-            && failures.called_nodes.is_none()
-        {
-            // A quorum holds the f + 1 honest nodes that confirm a true denial.
-            let stream_nodes =
-                NodeSet::from_iter(self.set.streams.iter().map(|stream| stream.node));
-            let nodes = (connector.get_nodes() - stream_nodes)
-                .iter()
-                .take(cluster.get_quorum());
-            let nodes = failures.called_nodes.insert(nodes.collect());
-            let build_call = |node| Command::Call(node, tag, pending.request.clone());
-            self.commands.extend(nodes.iter().map(build_call));
-        }
         if pending.holder_count == 0 {
             self.requests.enqueue(tag);
         }
@@ -355,7 +343,32 @@ impl Dispatcher {
         {
             let targets = self.select_targets(tag, 2, now);
             self.send_copies(tag, &targets, now);
+            self.confirm_denial(tag, now);
         }
+    }
+
+    /// A quorum holds the f + 1 honest nodes that confirm a true denial.
+    fn confirm_denial(&mut self, tag: Tag, now: Instant) -> Option<()> {
+        let (set, pending) = (&self.set, self.requests.get_mut(tag)?);
+        let (failures, cluster) = (pending.failures.as_mut()?, set.connector.get_cluster());
+        let denying_nodes = failures.denying_nodes;
+        let is_undecided = |index: usize| {
+            !denying_nodes.contains(set.streams[index].node)
+                && set
+                    .get_timeout(index)
+                    .is_none_or(|time| now < time + HEDGE_TIMEOUT)
+        };
+        if (MIN_DENIAL_COUNT..=cluster.get_max_faulty_count()).contains(&denying_nodes.len())
+            && failures.called_nodes.is_none()
+            && set.selector.find_best(is_undecided).is_none()
+        {
+            let stream_nodes = NodeSet::from_iter(set.streams.iter().map(|stream| stream.node));
+            let nodes = (set.connector.get_nodes() - stream_nodes).iter();
+            let nodes = (failures.called_nodes).insert(nodes.take(cluster.get_quorum()).collect());
+            let build_call = |node| Command::Call(node, tag, pending.request.clone());
+            self.commands.extend(nodes.iter().map(build_call));
+        }
+        Some(())
     }
 
     fn send_request(&mut self, index: StreamIndex, tag: Tag, now: Instant) -> Option<()> {
@@ -551,6 +564,7 @@ impl Dispatcher {
         let held = (self.requests.requests.iter()).filter(|(_, pending)| pending.holder_count > 0);
         let oldest_tags = Vec::from_iter(held.map(|(&tag, _)| tag).take(max_count));
         for tag in due_tags {
+            self.confirm_denial(tag, now);
             let pending = &self.requests.requests[&tag];
             if now >= pending.deadline
                 || (is_outage
@@ -598,8 +612,8 @@ impl Dispatcher {
         let pending = self.requests.remove(tag)?;
         // Only new certificates prove that a quorum exists: a node without one still answers the
         // requests that are already decided, and votes in flight can complete one after a cut.
-        let has_quorum = self.certified_at[0] > pending.submitted_at + HEDGE_TIMEOUT
-            && now < self.certified_at[1] + 2 * HEDGE_TIMEOUT;
+        let has_quorum = self.certified_between[0] > pending.submitted_at + HEDGE_TIMEOUT
+            && now < self.certified_between[1] + 2 * HEDGE_TIMEOUT;
         let refusal = (pending.failures.as_ref())
             .and_then(|failures| failures.find_refusal(self.set.is_holding(tag)));
         let error = refusal.unwrap_or_else(|| {

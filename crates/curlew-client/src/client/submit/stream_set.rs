@@ -39,6 +39,8 @@ pub struct Stream {
     pub opened_at: Instant,
     pub probed_at: Instant,
     pub receipt_at: Instant,
+    /// When the newest request was sent that has a receipt from this stream.
+    pub proven_sent_at: Instant,
     /// When the stream was last demoted, or began to fail.
     pub failed_at: Instant,
     /// The last failure and its node, unless a receipt followed it.
@@ -100,6 +102,7 @@ impl StreamSet {
                     opened_at: now,
                     probed_at: now,
                     receipt_at: now,
+                    proven_sent_at: now,
                     failed_at: now,
                     failure: None,
                 }),

@@ -265,7 +265,7 @@ impl Run {
             assert!(deadline.is_none_or(|deadline| deadline > now));
         }
         assert_eq!(run.results.len(), run.submitted_ms.len(), "{}", run.name);
-        assert!(used_indexes.len() <= 10);
+        assert!(used_indexes.len() <= 9);
         assert!(
             run.reconnected_ms
                 .windows(2)
@@ -814,6 +814,36 @@ fn confirm_denial_with_other_nodes_only_if_streams_are_too_few() {
         let run = Run::simulate(cluster_index, 0, 1, 1, |_| Refuse(FailureKind::Refused, 0));
         assert!(matches!(run.results[&0], (..2000, Err(Error::Refused(_)))));
         assert_eq!(run.called_nodes.len(), expected_count);
+    }
+}
+
+#[test]
+fn confirm_denial_beside_dead_regions() {
+    for seed in 0..80 {
+        let run = Run::simulate(seed as usize % 2, seed, 1, 1, |sent| match sent.node % 8 {
+            0 | 1 => Close(FailureKind::Unreachable, 0),
+            _ if sent.node == 2 => Ignore,
+            _ => Refuse(FailureKind::Refused, 0),
+        });
+        assert!(
+            matches!(run.results[&0].1, Err(Error::Refused(_))),
+            "{}",
+            run.name
+        );
+    }
+}
+
+#[test]
+fn report_unavailable_although_receipts_from_before_outage_arrive_late() {
+    let react = |sent: Transmission| match sent.time_ms {
+        ..FAULT_MS => Commit(sent.time_ms.saturating_sub(3000) * 3),
+        _ if sent.is_home() => Refuse(FailureKind::Overloaded, 0),
+        _ => Refuse(FailureKind::Unavailable, 0),
+    };
+    for seed in 0..20 {
+        for (_, result) in Run::simulate(0, seed, 20, 6000, react).list_results(FAULT_MS..6000) {
+            assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
+        }
     }
 }
 

@@ -13,6 +13,11 @@ from audit.processes import TIMEOUT_S
 from curlew import ClientConfig
 
 
+def pytest_collection_modifyitems(items):
+    """The fault schedules take minutes, so each starts at once, in a worker of its own."""
+    items.sort(key=lambda item: item.path.name != "test_promises.py")
+
+
 @pytest.hookimpl(tryfirst=True)
 def pytest_pyfunc_call(pyfuncitem):
     """A coroutine test runs in the loop of `runner`, which it must request through a fixture."""

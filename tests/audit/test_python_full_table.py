@@ -97,10 +97,14 @@ async def test_write_does_not_wait_for_batches_with_new_prefixes(full_proxy):
             changes = [(next(PREFIXES), ROUTE) for _ in range(2)]
             tasks.append(asyncio.create_task(submit_concurrently(client, changes)))
             await asyncio.sleep(0.01)
-        changes = [(prefix, ROUTE) for prefix in (existing, *itertools.islice(PREFIXES, 100))]
-        outcomes = await submit_concurrently(client, changes)
-        assert outcomes == ["applied"] + [RequestError] * 100
+        changes = [(prefix, ROUTE) for prefix in itertools.islice(PREFIXES, 100)]
+        sharing_calls = [asyncio.create_task(client.submit_change(*change)) for change in changes]
+        await asyncio.sleep(0)
+        assert (await client.submit_change(existing, ROUTE)).outcome == "applied"
+        assert not tasks[0].done()
         may_read.set()
+        errors = await asyncio.gather(*sharing_calls, return_exceptions=True)
+        assert {type(error) for error in errors} == {RequestError}
         assert await asyncio.gather(*tasks) == [[RequestError] * 2] * 16
 
 

@@ -8,14 +8,17 @@ use curlew_client::{
     BatchCommit, BatchResult, BatchWriter, Client, Error, Result, RouteChange, WriteCommit, Writer,
 };
 use curlew_table::{DrainState, DrainTarget, OriginId};
-use curlew_types::{ControlUpdate, DEFAULT_ORIGIN_NAME, Height, OperatorKey, encode_borsh};
+use curlew_types::{
+    ControlUpdate, DEFAULT_ORIGIN_NAME, Height, OperatorKey, Outcome, encode_borsh,
+};
+use futures::FutureExt;
 use futures::future::{Either, join_all};
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use tokio::runtime::Handle;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
-use tokio_util::task::TaskTracker;
+use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
 use crate::calls::{Call, CallQueue};
 use crate::errors::{build_closed_error, build_value_error, convert_client_error};
@@ -32,11 +35,11 @@ pub struct Writes {
     key: OperatorKey,
     timeout: Duration,
     writers: Mutex<HashMap<OriginId, BatchWriter>>,
-    /// One worker runs the writers and their calls, so that they need not wake each other's threads.
+    /// One worker runs all writers.
     worker: Handle,
     /// The calls that no writer tracks.
     other_calls: TaskTracker,
-    /// The `curlew.Commit` of each request whose callers have not all taken their results.
+    /// Both `curlew.ChangeResult` values of each request whose callers have not all taken theirs.
     commits: Mutex<Vec<(Weak<WriteCommit>, Py<PyAny>)>>,
     receipt_height: Mutex<Height>,
 }
@@ -83,13 +86,13 @@ impl Writes {
         changes: Vec<RouteChange>,
     ) -> Call {
         let submission = self.submit_call(origin, changes, false);
-        queue.start_call(&self.worker.clone(), submission, move |py, result| {
+        queue.start_local_call(submission, move |py, result| {
             let part = result.map_err(|error| convert_client_error(&error))?;
             self.build_commit(py, &part.commit)
         })
     }
 
-    /// The result is a `curlew.Commit`, and the index of the change in it.
+    /// The result is a `curlew.ChangeResult`.
     pub fn submit_change(
         self: Arc<Self>,
         queue: &CallQueue,
@@ -97,10 +100,14 @@ impl Writes {
         change: RouteChange,
     ) -> Call {
         let submission = self.submit_call(origin, vec![change.clone()], true);
-        queue.start_call(&self.worker.clone(), submission, move |py, result| {
+        queue.start_local_call(submission, move |py, result| {
             let part = result.map_err(|error| self.convert_change_error(&change, &error))?;
-            let index = part.update_range.start;
-            Ok((self.share_commit(py, part)?, index))
+            let index = usize::from(part.get_outcomes()[0] == Outcome::Superseded);
+            Ok(self
+                .share_results(py, part)?
+                .bind(py)
+                .get_item(index)?
+                .unbind())
         })
     }
 
@@ -186,7 +193,11 @@ impl Writes {
         }
         let (writes, origin) = (Arc::clone(self), origin.to_owned());
         let submission = async move { submit(writes.find_writer(&origin).await?).await };
-        Either::Right(Box::pin(self.other_calls.track_future(submission)))
+        let task = self.other_calls.spawn_on(submission, &self.worker);
+        Either::Right(
+            AbortOnDropHandle::new(task)
+                .map(|result| result.unwrap_or_else(|error| Err(Error::Io(error.into()).into()))),
+        )
     }
 
     async fn find_writer(&self, origin: &str) -> Result<BatchWriter> {
@@ -217,14 +228,18 @@ impl Writes {
     }
 
     /// Python code runs without the mutex, since it may yield to another thread that needs it.
-    fn share_commit(&self, py: Python<'_>, part: BatchCommit) -> PyResult<Py<PyAny>> {
+    fn share_results(&self, py: Python<'_>, part: BatchCommit) -> PyResult<Py<PyAny>> {
+        static BUILD_RESULTS: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
         let key = Arc::downgrade(&part.commit);
         let cached = (lock(&self.commits).iter().rev())
             .find_map(|(other, object)| other.ptr_eq(&key).then(|| object.clone_ref(py)));
         if let Some(object) = cached {
             return Ok(object);
         }
-        let object = self.build_commit(py, &part.commit)?;
+        let build_results = BUILD_RESULTS.import(py, "curlew.receipt", "build_change_results")?;
+        let object = build_results
+            .call1((self.build_commit(py, &part.commit)?,))?
+            .unbind();
         let mut commits = lock(&self.commits);
         let unused = Vec::from_iter(commits.extract_if(.., |(key, _)| key.strong_count() == 0));
         commits.push((key, object.clone_ref(py)));

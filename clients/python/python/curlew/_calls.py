@@ -59,12 +59,13 @@ async def run_call(
     if dispatcher is None:
         dispatcher = _dispatchers[loop] = Dispatcher(loop)
     call = start_call(dispatcher.queue, *arguments)
+    # The collector would traverse them for as long as the call waits.
+    del start_call, arguments
     try:
-        dispatcher.futures[call.id] = future = loop.create_future()
-        await future
-    except BaseException:
-        call.cancel()
-        raise
+        while (result := call.poll_result()) is ...:
+            dispatcher.futures[call.id] = future = loop.create_future()
+            await future
+        return result
     finally:
+        call.cancel()
         dispatcher.futures.pop(call.id, None)
-    return call.take_result()

@@ -13,7 +13,7 @@ from curlew._fork import register_fork_handlers
 from curlew.certificate import Certificate, Height, build_certificate
 from curlew.config import ClientConfig
 from curlew.origins import Origin, OriginStates, Selection
-from curlew.receipt import Commit, Outcome
+from curlew.receipt import ChangeResult, Commit
 from curlew.relays import RelayReport
 from curlew.route import Address, Entry, Prefix, Route
 from curlew.table import Table
@@ -30,14 +30,6 @@ register_fork_handlers()
 class Read(Generic[Value]):
     value: Value
     certificate: Certificate
-
-
-@dataclass(frozen=True)
-class ChangeResult:
-    """`commit` also covers the other changes of the same request."""
-
-    outcome: Outcome
-    commit: Commit
 
 
 @dataclass(frozen=True)
@@ -102,8 +94,7 @@ class Client:
         Of two concurrent changes of a prefix, that of the later call wins. An invalid or refused
         change fails alone.
         """
-        commit, index = await run_call(self._get_session().submit_change, prefix, route, origin)
-        return ChangeResult(commit.outcomes[index], commit)
+        return await run_call(self._get_session().submit_change, prefix, route, origin)
 
     async def renew_lease(self, origin: str) -> Commit:
         return await run_call(self._get_session().renew_lease, origin)

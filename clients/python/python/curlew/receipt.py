@@ -80,6 +80,19 @@ class Commit:
     later_receipts: tuple[Receipt, ...] = ()
 
 
+@dataclass(frozen=True)
+class ChangeResult:
+    """`commit` also covers the other changes of the same request."""
+
+    outcome: Outcome
+    commit: Commit
+
+
+def build_change_results(commit: Commit) -> tuple[ChangeResult, ChangeResult]:
+    """The extension module calls this once for all callers that have shared a request."""
+    return ChangeResult("applied", commit), ChangeResult("superseded", commit)
+
+
 def build_commit(
     receipt_parts: list[tuple[bytes, bytes, bytes]], outcomes: list[Outcome], certificate: bytes
 ) -> Commit:

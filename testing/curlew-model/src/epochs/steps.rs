@@ -152,8 +152,9 @@ fn list_member_steps(config: &Config, state: &State, index: usize, steps: &mut V
         (Entry::Absent, false),
         (Entry::OldRoute, !is_expired),
         (Entry::Tombstone, !is_expired),
-        (Entry::RecentRoute, is_lagging),
-        (Entry::RecentTombstone, is_lagging),
+        // Only a late announcement can restore a route, and only an early withdrawal can be collected.
+        (Entry::RecentRoute, is_lagging && file.is_some()),
+        (Entry::RecentTombstone, is_lagging && file.is_none()),
         // After a lagging collection it behaves like `RecentRoute`.
         (Entry::NewRoute, file.is_some() && !is_lagging),
     ] {

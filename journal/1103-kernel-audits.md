@@ -9,7 +9,7 @@ Two dumps ran every minute. After any change, Linux restarts an IPv6 dump and sk
 The periodic dumps are deleted (`4cac27e`). Every known silent deletion has an event that announces it, and rejected routes are retried from a set. A dump that an event needs takes turns with the writer.
 
 **Wrong guess:** turns of 250 ms each. The restart alone took a dump's whole turn, so it advanced by one datagram, and the writer had too little of the time: the p99 was 6.4 to 11.2 s after a link was disabled.
-A dump's turn is now 131,072 routes, and the writer's up to 1 s. The relay's own routes need no dump after a link change if they all use groups. Neither change has been measured on an idle machine.
+A dump's turn is now 131,072 routes, and the writer's up to 1 s. The relay's own routes need no dump after a link change if they all use groups. With both, one run at a load average of 130 and 15% steal had a p50 of 0.43 s and a p99 of 1.7 s.
 
 Dumping other programs' routes once per protocol would need no restart, since each reply fits one datagram. It loses the order of routes with equal metrics, on which the resolver depends.
 
@@ -30,7 +30,9 @@ That was not enough: the thread spent about 20 µs per change, over half of it o
 | One route behind a rewrite | 2.4 to 7.4 s: a miss |
 | First load; a bare netlink loop, in one run | 15 to 22 s; 6.1 s: a miss |
 
-`c804274` has run only at a load average of 150, where the thread got half a core. There, the lookups have left its profile. Over half of it is now the kernel's, led by `fib6_add_1` and `nexthop_find_by_id`, and the rest is cache misses in
+`c804274` has run only at load averages above 100, where the thread got about half a core. In a run with 15% steal, the load reached 39% of the bare loop's rate, and the route behind a rewrite was in the view after 0.15 s and in the kernel after 4.8 s.
+So the comparison of views probably still falls behind 200,000 changes/s. The next step is to queue a large write before its prefixes are counted in their lists.
+The lookups have left the profile. Over half of it is now the kernel's, led by `fib6_add_1` and `nexthop_find_by_id`, and the rest is cache misses in
 the map of lists and in the mirror of the routes. The load also carries the updates that arrive meanwhile, and the bare loop does not.
 
 ## Drains

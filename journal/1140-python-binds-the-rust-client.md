@@ -3,11 +3,11 @@
 ## Problem
 
 The pure-Python client of release 0.4.0 wrote 3,500 to 6,500 updates/s and made 326 lookups/s on a table of 2 million prefixes. Its watch needed 134 s for the first view, joined about 2,000 changes/s, and so
-never caught up at Peak. Its 3,900 lines repeated the Rust writer, failover and table transfer, and it had two known issues of its own. It was also the audit's decoder, so the audit shared code with a product.
+never caught up at Peak. Its 4,000 lines repeated the Rust writer, failover and table transfer, and it had two known issues of its own. It was also the audit's decoder, so the audit shared code with a product.
 
 ## Decision
 
-`clients/python` is a PyO3 extension over `curlew-client`, with about 600 lines of Python for the value types and the asyncio interface. The decoders moved to `tests/audit/formats`. The old client is in `a757eb7`.
+`clients/python` is a PyO3 extension over `curlew-client`, with about 700 lines of Python for the value types and the asyncio interface. The decoders moved to `tests/audit/formats`. The old client is in `a757eb7`.
 
 | Question | Chosen | Rejected, without a prototype |
 | --- | --- | --- |
@@ -31,6 +31,20 @@ MEASUREMENTS
 - On an overloaded host, a valid change that shared a request with a refused one failed despite a long `timeout_s`: the read and the request after the refusal had one attempt each. They now repeat until the timeout.
 - A second `close()` after a cancelled one returned before the writes had their results.
 - The two longest fault schedules landed on one pytest worker, and the run took 426 s. They now start first, each in its own.
+
+## The tests of the old client
+
+Most of them patched its internals. They are in `a757eb7`.
+
+| Old tests | Successor |
+| --- | --- |
+| Malformed replies, stale nodes, faulty chunks and deltas, reads that never go backward, epochs and shared cluster files | The same scenarios through a proxy, in `test_python_client.py`. The oversized reply is one of the malformed ones, and no longer checks when it is refused. |
+| Order of writes: undecided, delayed, above a future version, across epochs and collections | `test_python_writer.py` holds the request in a proxy instead of a patched method. |
+| A full table, and the queue lock of a cancelled call | `test_python_full_table.py`, `test_python_lifecycle.py`. The case with room for some of a batch's new prefixes has no Python successor. |
+| Silent nodes fail a write in 3.2 to 3.5 s of simulated time | `test_write_has_deadline_of_promised_timeout` checks the same bounds on the deadline that nodes get, and `test_running_and_queued_writes_fail_on_silent_nodes` the errors. Neither times the return. Errors no longer list each node. |
+| The two known issues, and small writes beside bulk ones, in simulated time | `test_small_write_passes_stalled_bulk_calls` and `test_write_does_not_wait_for_batches_with_new_prefixes` check that the write returns while the others are stalled, not that it takes under 2 s. `batch_window.rs` tests the deadlines. |
+| The clock comparison, version tags, epoch ages, the height file's lock and sync, the trie, the delta decoder, keepalive, a watch's return to its region, rotated keys | Deleted with the Python code that they tested. The package now runs the Rust code, which has its own tests. They were not compared one by one. |
+| A wheel builds from the source distribution | `scripts/check-python-package`, which is not in `scripts/test` because it makes three release builds |
 
 ## What stands in the way
 

@@ -44,7 +44,7 @@ def run_program(options: Options, name: str, *arguments: object) -> None:
 
 def generate_workload(options: Options, directory: Path, duration_s: int) -> None:
     sizes = ("--prefixes", options.prefixes, "--rate", options.rate, "--duration-s", duration_s)
-    arguments = ("--load", "peak", "--seed", random.randrange(10**6), *sizes)
+    arguments = ("--batch-size", options.batch_size, "--seed", random.randrange(10**6), *sizes)
     run_program(options, "curlew-harness", "generate", "--output-directory", directory, *arguments)
 
 
@@ -247,7 +247,8 @@ def parse_options() -> Options:
     for name, default, description in [
         ("--nodes", 4, "cluster size"),
         ("--prefixes", 2_000_000, "table size"),
-        ("--rate", 20_000, "updates per second beside the watch, each in its own request"),
+        ("--rate", 20_000, "updates per second beside the watch"),
+        ("--batch-size", 1, "those updates per request"),
         ("--tasks", 20_000, "concurrent calls of submit_change"),
         ("--duration-s", 8, "length of each rate's measurement, and a third of the watch's"),
         ("--base-port", 19_000, "first of 1,000 loopback ports"),

@@ -186,6 +186,22 @@ async def test_new_client_does_not_read_backward(proxy, contents):
             assert (await client.get_entries([prefix])).value[0].route == ROUTE
 
 
+async def test_concurrent_reads_on_several_connections_do_not_go_backward(proxy):
+    prefix, replies = next(PREFIXES), []
+
+    async def replay_first_reply(reply):
+        replies.append(reply.SerializeToString())
+        reply.ParseFromString(replies[0])
+
+    proxy.reply_hooks["GetEntries"] = replay_first_reply
+    async with Client(proxy.config, TIMEOUT_S) as client:
+        await asyncio.gather(*(client.get_entries([prefix]) for _ in range(100)))
+        async with Client(proxy.config, TIMEOUT_S) as writer:
+            await writer.submit_changes({prefix: ROUTE})
+        reads = await asyncio.gather(*(client.get_entries([prefix]) for _ in range(100)))
+    assert replies and {read.value[0].route for read in reads} == {ROUTE}
+
+
 async def test_fresh_read_needs_quorum(proxy):
     # The proxy has the key of node 0, so the handshakes for nodes 5 and above fail.
     addresses = proxy.config.node_addresses

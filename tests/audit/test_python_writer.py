@@ -179,6 +179,34 @@ async def test_running_and_queued_writes_fail_on_silent_nodes(full_proxy, silent
     assert {(type(error), error.kind) for error in errors} == {(RequestError, "unavailable")}
 
 
+async def test_write_has_deadline_of_promised_timeout(full_proxy):
+    """A version is the time of the issue, and nodes get the deadline plus 1 s."""
+    timeouts_us = []
+
+    async def drop_requests(message):
+        for item in message.requests:
+            version = Request.decode(item.bytes).updates[-1].version
+            timeouts_us.append(item.deadline_unix_us - 10**6 - version)
+        del message.requests[:]
+
+    async def submit_later(delay_s, call):
+        await asyncio.sleep(delay_s)
+        await call
+
+    full_proxy.request_hooks["SubmitStream"] = drop_requests
+    while not timeouts_us:
+        async with Client(full_proxy.config) as client:
+            calls = [
+                submit_later(delay_s, client.submit_changes({next(PREFIXES): None}))
+                for delay_s in (0, 0.5)
+            ]
+            for delay_s in (0, 0.9, 3.0):
+                calls.append(submit_later(delay_s, client.submit_change(next(PREFIXES), None)))
+            errors = await asyncio.gather(*calls, return_exceptions=True)
+        assert {type(error) for error in errors} == {RequestError}
+    assert 3_200_000 <= min(timeouts_us) <= max(timeouts_us) <= 3_500_000
+
+
 async def test_small_write_passes_stalled_bulk_calls(full_proxy):
     """The bulk calls have 150,000 changes, of which a third wait for their first submission."""
     prefixes = itertools.islice(ip_network("2001:db8::/32").subnets(new_prefix=48), 10_000)

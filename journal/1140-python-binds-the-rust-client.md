@@ -21,7 +21,7 @@ never caught up at Peak. Its 4,000 lines repeated the Rust writer, failover and 
 
 ## Measurements
 
-MEASUREMENTS
+[Performance](../docs/performance.md#the-python-client) has the current figures.
 
 ## What failed
 

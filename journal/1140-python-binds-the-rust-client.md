@@ -21,7 +21,13 @@ never caught up at Peak. Its 4,000 lines repeated the Rust writer, failover and 
 
 ## Measurements
 
-[Performance](../docs/performance.md#the-python-client) has the current figures.
+[Performance](../docs/performance.md#the-python-client) has the figures. All are single runs on a host whose cores were over 80% busy with other work, so they are no comparison on equal terms.
+
+| Change | Before | After |
+| --- | --- | --- |
+| The loop's thread polls a write's result instead of a task, and callers share result objects | 23,700 `submit_change`/s at 53 µs of CPU | 33,300 at 40 µs |
+| Boxing the future of a read | 8,500 lookups/s at 155 µs | 7,800 at 153 µs: no gain |
+| Three Rust clients for concurrent reads, in `f12279d` | 7,900 to 8,400 lookups/s | 7,000 to 9,200: no clear gain, so it is reverted |
 
 ## What failed
 
@@ -48,5 +54,8 @@ Most of them patched its internals. They are in `a757eb7`.
 
 ## What stands in the way
 
-`submit_change` is bound by the interpreter. With 20,000 tasks, its thread spent 30 µs per call on a busy host, of which 12 µs were the cycle collector's passes over the waiting tasks, and under 2 µs the extension.
-`iter_routes` is bound by `ipaddress`, which builds each network in Python.
+- **Lookups miss 10,000/s** on that host, where the Rust benchmark made 9,900. No thread of the client was over 45% busy, 1,024 tasks gave no more than 256, and two processes gave 16,400 together.
+  The guess was a node's rate per connection. The trial above did not confirm it, but did not check that its clients opened separate connections. The cause is open.
+- **The watch misses 200 ms** on that host. A changed route costs about 12 µs in `ipaddress` and `Route` objects, and the cycle collector traverses them. The lag also includes the backlog of the first view.
+  The next steps are a cache of next hops that outlives one part of the changes, and a profile on an idle host.
+- `submit_change` is bound by the interpreter. Before the change above, its thread spent 30 µs per call with 20,000 tasks, of which 12 µs were the collector's passes over the waiting tasks.

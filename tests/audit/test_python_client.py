@@ -186,7 +186,7 @@ async def test_new_client_does_not_read_backward(proxy, contents):
             assert (await client.get_entries([prefix])).value[0].route == ROUTE
 
 
-async def test_concurrent_reads_on_several_connections_do_not_go_backward(proxy):
+async def test_concurrent_reads_do_not_go_backward(proxy):
     prefix, replies = next(PREFIXES), []
 
     async def replay_first_reply(reply):

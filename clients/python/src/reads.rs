@@ -1,26 +1,17 @@
 //! The reads of a session.
 
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use curlew_client::{Client, Result, retry_read};
 use curlew_types::Height;
-use tokio::sync::Semaphore;
 use tokio::time::Instant;
-
-/// A node serves about 8,000 reads per second on one connection, so concurrent reads use several.
-const READ_CLIENT_COUNT: usize = 3;
-/// Up to this many concurrent reads use only the first connection.
-const LIGHT_LOAD_READ_COUNT: usize = 32;
 
 pub struct Reads {
     /// It carries on without its height file, as a write must on a full disk.
     write_client: Client,
-    /// They fail without the height file, since a later process could then read backward.
-    read_clients: [OnceLock<Client>; READ_CLIENT_COUNT],
-    light_load_permits: Semaphore,
-    rotated_read_count: AtomicUsize,
+    /// It fails without the height file, since a later process could then read backward.
+    read_client: OnceLock<Client>,
     /// A failed read is repeated for this long.
     retry_period: Duration,
 }
@@ -29,9 +20,7 @@ impl Reads {
     pub fn new(write_client: Client, retry_period: Duration) -> Self {
         Self {
             write_client,
-            read_clients: Default::default(),
-            light_load_permits: Semaphore::new(LIGHT_LOAD_READ_COUNT),
-            rotated_read_count: AtomicUsize::new(0),
+            read_client: OnceLock::new(),
             retry_period,
         }
     }
@@ -43,13 +32,7 @@ impl Reads {
         receipt_height: Height,
         read: impl Fn(Client) -> F,
     ) -> Result<T> {
-        // A fresh read connects to every node, so it always uses the first client.
-        let permit = self.light_load_permits.try_acquire();
-        let index = match permit.is_ok() || is_fresh {
-            true => 0,
-            false => self.rotated_read_count.fetch_add(1, Ordering::Relaxed) % READ_CLIENT_COUNT,
-        };
-        let (client, deadline) = (self.open_client(index)?, Instant::now() + self.retry_period);
+        let (client, deadline) = (self.open_client()?, Instant::now() + self.retry_period);
         let attempt = || async {
             // The height file lacks a receipt that came while it could not be written.
             if is_fresh || client.get_minimum_height()? < receipt_height {
@@ -61,12 +44,12 @@ impl Reads {
         retry_read(deadline, attempt).await
     }
 
-    fn open_client(&self, index: usize) -> Result<&Client> {
-        if let Some(client) = self.read_clients[index].get() {
+    fn open_client(&self) -> Result<&Client> {
+        if let Some(client) = self.read_client.get() {
             return Ok(client);
         }
         let connector = self.write_client.get_connector().clone();
         let client = Client::new(connector, self.write_client.get_state_directory())?;
-        Ok(self.read_clients[index].get_or_init(|| client))
+        Ok(self.read_client.get_or_init(|| client))
     }
 }

@@ -17,3 +17,18 @@ Storing the file parsed those of all earlier epochs, in the pause: now it only c
 
 **Not in the product: a vote for term 1 at the epoch's start.** The first election waits for a heartbeat, its acknowledgment and the complaints. A vote in the first heartbeat gave windows of 1,524, 1,360, 1,278 and 1,312 ms in
 `simulate-load epoch --nodes 16 --rate 2000 --duration-s 9` with seeds 1 to 4, against 1,474, 1,562, 1,482 and 1,422. The simulator still restarts the processes at an epoch change, so it overstates both.
+
+**Measured** with `matrix epoch --rate 200 --prefixes 5000 --clients per-region` on 16 nodes, alternating, on 32 busy cores. The later program is a development build with the new client failover too.
+Without any fault, p99 was 500 to 700 ms there, against about 300 on a quiet machine.
+
+| Seed | Program | Steal | Entry after the first seal, s | First term, s | Commit gap, ms | Window, ms | Most connections per second |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1121 | 0.4.0 | 15% | 0.44 to 0.78 | 1.21 | 1,241 | 1,936 | 51 |
+| 1121 | After | 18% | 0.53 to 0.74 | 0.98 | 747 | 1,490 | 16 |
+| 1122 | 0.4.0 | 25% | 0.50 to 0.88 | 1.27 | 1,274 | 1,893 | 49 |
+| 1122 | After | 20% | 0.45 to 0.69 | 0.90 | 899 | 1,396 | 17 |
+
+No update failed. A run with 1,000 clients at 2,000 requests/s failed 9,604 updates, but that machine had a p99 of 1.6 to 2.6 s before the change began. The collection beside it could not reach the nodes, and sealed none.
+
+**The window of 1 s is not reached.** The coordinator's two round trips take half a second, and the first election 0.4 s more. Next: the vote above, then sending the starting table together with the file,
+which needs another answer to the model's rule that a quorum stores it first.

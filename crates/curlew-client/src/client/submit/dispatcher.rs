@@ -219,7 +219,11 @@ impl Dispatcher {
             self.requests.mark_all_ready();
         }
         let cost = attempt.request.get_cost();
+        self.set.streams[index].forwarded_at.take_if(|_| !is_late);
         if is_late {
+            if attempt.is_first && !pending.is_hedged && !attempt.is_lost {
+                self.set.streams[index].forwarded_at = Some(now);
+            }
             self.backlog_budget += cost / BACKLOG_DIVISOR;
         } else {
             self.backlog_budget += 2 * cost;

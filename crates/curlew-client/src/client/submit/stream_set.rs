@@ -39,12 +39,21 @@ pub struct Stream {
     pub opened_at: Instant,
     pub probed_at: Instant,
     pub receipt_at: Instant,
+    /// The last late receipt for a request that no other node had, unless a timely one followed.
+    pub forwarded_at: Option<Instant>,
     /// When the newest request was sent that has a receipt from this stream.
     pub proven_sent_at: Instant,
     /// When the stream was last demoted, or began to fail.
     pub failed_at: Instant,
     /// The last failure and its node, unless a receipt followed it.
     pub failure: Option<(NodeIndex, NodeFailure)>,
+}
+
+impl Stream {
+    /// Such a stream may be slow, but a slow cluster explains that.
+    fn is_forwarding(&self, now: Instant) -> bool {
+        (self.forwarded_at).is_some_and(|time| now < time + 2 * HEDGE_TIMEOUT)
+    }
 }
 
 pub struct StreamSet {
@@ -102,6 +111,7 @@ impl StreamSet {
                     opened_at: now,
                     probed_at: now,
                     receipt_at: now,
+                    forwarded_at: None,
                     proven_sent_at: now,
                     failed_at: now,
                     failure: None,
@@ -255,6 +265,9 @@ impl StreamSet {
                     // The latency of a slow cluster varies more.
                     let margin =
                         (now - attempt.started_at).saturating_sub(HEDGE_TIMEOUT + round_trips[1]);
+                    if !margin.is_zero() && stream.is_forwarding(now) {
+                        continue;
+                    }
                     let due_at = now
                         + round_trips[0].saturating_sub(round_trips[1])
                         + margin

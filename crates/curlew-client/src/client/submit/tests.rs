@@ -389,6 +389,41 @@ fn move_peak_load_of_gateway_from_paused_region() {
 
 #[test]
 fn bound_delay_by_faulty_home_region() {
+    check_attacks(&[0, 1, 2, 3, 6, 7, 8, 11, 12, 13], [1500, 405]);
+}
+
+#[test]
+fn keep_promise_beside_nodes_that_refuse_late_or_delay_some_requests() {
+    check_attacks(&[4, 9, 10], [1700, 405]);
+    check_attacks(&[5], [1500, 700]);
+}
+
+#[test]
+#[should_panic(expected = "p100 is 1")]
+fn bound_delay_by_nodes_that_refuse_late_or_ignore_some_requests() {
+    check_attacks(&[4, 9, 10], [1500, 405]);
+}
+
+#[test]
+#[should_panic(expected = "p99 is")]
+fn leave_nodes_that_delay_some_requests() {
+    check_attacks(&[5], [1500, 405]);
+}
+
+#[test]
+#[should_panic(expected = "Unavailable")]
+fn commit_through_any_single_working_node() {
+    for node in 0..16 {
+        let run = Run::simulate(0, 0, 1, 1, |sent| match sent.node == node {
+            true => Commit(0),
+            false => Refuse(FailureKind::Unavailable, 0),
+        });
+        run.check_latency(0..1, 100, 3300);
+    }
+}
+
+/// The limits are for the slowest request, and for the p99 from 10 s after the attack's start.
+fn check_attacks(indexes: &[usize], [max_ms, later_p99_ms]: [u64; 2]) {
     let attacks: [fn(Transmission) -> Reaction; 14] = [
         |_| Ignore,
         |_| Commit(270),
@@ -411,7 +446,7 @@ fn bound_delay_by_faulty_home_region() {
         |_| Close(FailureKind::InvalidResponse, 490),
         |_| Censor,
     ];
-    for (index, attack) in attacks.into_iter().enumerate() {
+    for (index, attack) in indexes.iter().map(|&index| (index, attacks[index])) {
         // 5 of 16 nodes, or 39 of 120. Region 1, the only one that allows 400 ms, has honest nodes.
         let is_faulty = |node| {
             node % 8 == 0
@@ -432,10 +467,8 @@ fn bound_delay_by_faulty_home_region() {
         };
         for (mut run, _) in simulate_fault(34_000, react) {
             run.name += &format!(", attack {index}");
-            run.check_latency(0..34_000, 100, 1700);
-            // A node that delays only some requests can pass a probe, or stay the fastest on average.
-            let limit_ms = if matches!(index, 4 | 5) { 800 } else { 405 };
-            run.check_latency(FAULT_MS + 10_000..34_000, 99, limit_ms);
+            run.check_latency(0..34_000, 100, max_ms);
+            run.check_latency(FAULT_MS + 10_000..34_000, 99, later_p99_ms);
         }
     }
 }
@@ -568,7 +601,7 @@ fn commit_after_outage_despite_false_denial() {
         };
         for (run, rate) in simulate_fault(6000, react) {
             run.check_latency(0..6000, 100, 3000);
-            run.check_extra_transmissions(11 * rate + 40);
+            run.check_extra_transmissions(10 * rate + 40);
         }
     }
 }
@@ -717,7 +750,7 @@ fn leave_draining_region_without_repeating_requests() {
         _ => RefuseAndDrain,
     };
     for (run, _) in simulate_fault(7000, react) {
-        run.check_latency(0..7000, 100, 410);
+        run.check_latency(0..7000, 100, 405);
         run.check_extra_transmissions(40);
         assert!(
             run.transmissions

@@ -42,7 +42,7 @@ and those at 120 nodes a later one, both with ten streams. The old client ran in
 | The same: `pause-proposer`; `mixed` | 810; 796. 910; 936. | |
 | The same: `overload` | 2,990; **4,420**, and 1,160; 8,654 failed updates | |
 
-In `overload`, late receipts overtook each other and moved requests. A margin for late receipts and fewer free hedges gave 3,578 ms and 3,276 failed updates. Since then a late receipt no longer counts against a stream that is itself committing: `collude` at 8 nodes went from 5,308 ms and 7 failed updates to 4,242 and none, as with the old client. We did not repeat `overload`.
+In `overload`, late receipts overtook each other and moved requests. A margin for late receipts and fewer free hedges gave 3,578 ms and 3,276 failed updates. Since then a late receipt no longer counts against a stream that is itself committing: `collude` at 8 nodes went from 7 failed updates to 2, where the old client had none. Without any probes beside such a stream it had none too, but `half-cores` and `partition-half` with retries then took 2,044 and 2,014 ms. So those probes stay, one per 400 ms. We did not repeat `overload`.
 The runs on real processes had a host with a load average of 140 to 430, on which neither client kept any limit. In `partition-half` the busiest sample had 2.1 connections per client, against 8.5 for the old one, which ran out of descriptors.
 
 ## What it costs

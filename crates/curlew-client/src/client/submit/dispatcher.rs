@@ -680,7 +680,14 @@ impl Dispatcher {
             let index = self.set.select_next_probed(operator, now, |set, index| {
                 set.get_region(index) != region && !set.selector.is_failing(index)
             })?;
-            self.next_probe_at = now + SWEEP_INTERVAL;
+            // Spreading all requests of a stream that is only slow would add latency and messages.
+            let is_slow = self.set.streams[best].is_forwarding(now);
+            self.next_probe_at = now
+                + if is_slow {
+                    HEDGE_TIMEOUT
+                } else {
+                    SWEEP_INTERVAL
+                };
             return Some(index);
         }
         self.set.select_challenger(operator, now)

@@ -51,7 +51,7 @@ pub struct Stream {
 
 impl Stream {
     /// Such a stream may be slow, but a slow cluster explains that.
-    fn is_forwarding(&self, now: Instant) -> bool {
+    pub fn is_forwarding(&self, now: Instant) -> bool {
         (self.forwarded_at).is_some_and(|time| now < time + 2 * HEDGE_TIMEOUT)
     }
 }

@@ -1,0 +1,15 @@
+# Tests side by side
+
+**Problem.** The test command took 31 minutes. `cargo test` runs one of 42 test programs at a time, and pytest followed with two workers. Most tests with a real cluster wait for its timers, while the simulator's use every core.
+
+| Option | Result |
+| --- | --- |
+| One cargo-nextest run of everything, 24 tests at a time, on a machine that also compiled | 7 minutes without the build. A replay failed 790 updates, beside simulations at the same priority. |
+| **Two nextest runs, pytest and clippy at once; computations and clippy at nice 19** | Chosen. FULL_TIME |
+
+The first run summed to about 7,000 s of tests: 2,900 s in those that start testnets, and 1,800 s in the simulator, the model check and catch-up's simulations.
+
+nextest runs each test in its own process, so a mutex no longer limits the replays to one at a time. A test group limits them to three, and the other testnets to ten, about the 12 blocks of ports that exist.
+Clippy has its own target directory, since it would otherwise wait for the build directory's lock.
+
+**Limit.** Priorities order only this command's jobs. With a load average of 400 from other programs, four replays failed, since they require that no update fails.

@@ -198,6 +198,7 @@ pub struct Counters {
     pub nack_count: u64,
     pub adoption_count: u64,
     pub term_change_count: u64,
+    /// Requests that have entered this node's lane.
     pub announced_request_count: u64,
     pub bypassed_message_count: u64,
     /// Bytes of catch-up messages sent to other regions.

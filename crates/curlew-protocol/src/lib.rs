@@ -5,7 +5,7 @@
 //!
 //! | Component | Owns |
 //! | --- | --- |
-//! | `mempool` | Admission, batches and their verification, and the detection of censorship |
+//! | `mempool` | Admission, forwarding, lanes, and the verification of batches |
 //! | `dissemination` | Proposals, aggregation, certificates and links |
 //! | `pacemaker` | Timeouts, complaints, terms and the proposer's region |
 //!

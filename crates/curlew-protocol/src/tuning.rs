@@ -28,20 +28,15 @@ pub const SILENCE_TIMEOUT: Duration = multiply_delta(2.5);
 pub const PROGRESS_TIMEOUT: Duration = multiply_delta(6.0);
 /// The same for a term's first certificate, which may need a nack and a fetch.
 pub const FIRST_PROGRESS_TIMEOUT: Duration = multiply_delta(9.0);
-/// An ingress announces a request that is undecided this long, plus one slot, after its admission.
-pub const LATE_TIMEOUT: Duration = multiply_delta(3.0);
-/// A node complains about a request that is undecided this long after its announcement arrived.
-pub const OVERDUE_TIMEOUT: Duration = multiply_delta(7.5);
-/// An ingress complains about a request that its chain lacks this long after its admission: a round
-/// trip to the proposer, a tick, and one more round trip for a retransmission or a fetch.
-pub const FORWARD_TIMEOUT: Duration = multiply_delta(5.0);
-/// Added to both timeouts of an ingress if its chain holds the request, or the node is saturated.
-/// A new proposer gets as much beyond the age of its backlog.
-pub const GRACE_TIMEOUT: Duration = multiply_delta(3.0);
-/// The delay that a new proposer inherits falls to zero in this time, from `FIRST_PROGRESS_TIMEOUT` on.
-pub const DRAIN_TIMEOUT: Duration = multiply_delta(40.0);
-/// A backlog counts as at most this old, so that a request is late before `REQUEST_LIFETIME` ends.
-pub const MAX_INHERITED_AGE: Duration = multiply_delta(18.0);
+/// A node complains about a batch of its own lane that is undecided this long after a quorum reported
+/// it. Also the target delay of an ingress's windows, and the longest wait for room in them.
+pub const DECISION_TIMEOUT: Duration = multiply_delta(5.0);
+/// The same for another node's lane or boot request.
+pub const OVERDUE_TIMEOUT: Duration = multiply_delta(10.0);
+/// A node fetches a lane's batch that it has lacked this long, and as long for each node whose turn is earlier.
+pub const REPAIR_TIMEOUT: Duration = multiply_delta(0.5);
+/// The minimum of a window returns in this time after a late acknowledgment.
+pub const WINDOW_RECOVERY_INTERVAL: Duration = multiply_delta(50.0);
 /// A standing complaint is repeated at this interval, and counts for twice as long.
 pub const COMPLAINT_INTERVAL: Duration = multiply_delta(5.0);
 /// A client's request that is undecided after this long is refused as `unavailable`.
@@ -68,8 +63,6 @@ pub const STALLED_SYNC_INTERVAL: Duration = multiply_delta(30.0);
 pub const MAX_UNCERTIFIED_PROPOSAL_COUNT: usize = 128;
 /// A link that has been congested this long may have dropped messages.
 pub const LOSSY_CONGESTION_INTERVAL: Duration = multiply_delta(7.5);
-/// A request counts toward the proposer's window with at least one unit of cost for this many bytes.
-pub const WINDOW_BYTES_PER_COST: usize = 16;
 /// The delay bound doubles after this many failed terms.
 pub const FAILED_TERMS_PER_DOUBLING: u32 = 3;
 /// Mean interval at which one more node of a region begins to verify single term votes.
@@ -85,40 +78,32 @@ pub const MIN_PLACEMENT_GAIN: Duration = multiply_delta(0.05);
 
 /// Lower bounds on the mean interval between proposals: see [`get_min_tick`].
 const MIN_TICK: Duration = multiply_delta(0.1);
-/// An ingress also forwards only this often, which bounds the proposer's message rate.
-pub const TICK_PER_NODE: Duration = Duration::from_micros(250);
+const TICK_PER_NODE: Duration = Duration::from_micros(250);
 const TICK_PER_HOST_NODE: Duration = Duration::from_micros(375);
 /// Requests and proposals compete for a host's cores, so the tick is at least this long for each unit
 /// of cost that the host's nodes together handle per second, up to `MAX_LOAD_TICK`.
 pub const TICK_PER_HOST_COST_RATE: Duration = Duration::from_nanos(7);
 pub const MAX_LOAD_TICK: Duration = multiply_delta(0.3);
-/// An announcement occupies at least this many ticks, which bounds the cluster's message rate.
-pub const TICKS_PER_ANNOUNCEMENT: u32 = 6;
 
 /// A region has this many aggregators while none is proven, and never more.
 pub const MAX_REGION_AGGREGATOR_COUNT: usize = 3;
 /// A message around a cut link takes this many random paths, since a forwarder may be faulty.
 pub const FORWARDER_COUNT: usize = 2;
 
-/// An ingress forwards a backlog in batches of this size, so that the proposer's fair queue serves
-/// every node's oldest requests first.
-pub const BACKLOG_BATCH_BYTES: usize = 4 << 10;
-/// The proposer sends a batch of this size ahead of the tick. A verification job of this size
-/// starts at once, and a smaller one of forwarded requests after [`VERIFICATION_INTERVAL`].
+/// The largest request that is forwarded. The proposer sends a batch of this size ahead of the tick. A
+/// verification job of this size starts at once, and a smaller one of forwards after [`VERIFICATION_INTERVAL`].
 pub const EFFICIENT_BATCH_BYTES: usize = 16 << 10;
 pub const VERIFICATION_INTERVAL: Duration = multiply_delta(0.01);
-/// The requests per second that a cluster is sized for.
-pub const PEAK_REQUEST_RATE: usize = 20_000;
-/// The requests per second that each operator gets even while the cluster decides more than the peak.
-pub const GUARANTEED_REQUEST_RATE: usize = PEAK_REQUEST_RATE / 10;
-/// After repeated failed terms, the windows have their lowest minimums for this long.
-pub const BACKOFF_INTERVAL: Duration = multiply_delta(150.0);
-/// A window holds what was decided in this time. It exceeds the latency of a busy host, or of a
+/// The load that a cluster is sized for: 20,000 requests of one update each second.
+pub const PEAK_BYTES_PER_SECOND: usize = 20_000 * 110;
+/// While the cluster lags, a node verifies this much of all lanes' undecided batches, in equal shares.
+pub const GUARANTEED_LANE_BYTES: usize = 3 * PEAK_BYTES_PER_SECOND;
+/// The admission window holds what was decided in this time. It exceeds the latency of a busy host, or of a
 /// cluster with `f` silent nodes, which would otherwise shrink the windows without any queue.
 pub const TARGET_LATENCY: Duration = multiply_delta(6.5);
 /// The cost that one proposal adds at most, so that its join delays no keep-alive.
 pub const MAX_PROPOSAL_COST: usize = 16_000;
-/// The bytes per second that all nodes together may announce, and also nack.
+/// The bytes per second that all nodes together may nack.
 const REPAIR_BYTES_PER_SECOND: usize = 8 << 20;
 
 /// Returns the shortest mean interval between proposals. Each costs every node a signature and an
@@ -126,6 +111,22 @@ const REPAIR_BYTES_PER_SECOND: usize = 8 << 20;
 pub fn get_min_tick(cluster: &Cluster) -> Duration {
     (MIN_TICK.max(TICK_PER_NODE * cluster.get_node_count() as u32))
         .max(TICK_PER_HOST_NODE * count_host_nodes(cluster) as u32)
+}
+
+/// Returns the interval between a node's forwards, and between its reports to the proposer. It bounds
+/// the proposer's message rate.
+pub fn get_forward_interval(cluster: &Cluster) -> Duration {
+    TICK_PER_NODE * cluster.get_node_count() as u32
+}
+
+/// Returns the interval between the batches of a lane. Every node checks a signature for each.
+pub fn get_batch_interval(cluster: &Cluster) -> Duration {
+    POLL_INTERVAL.max(get_forward_interval(cluster) * 3 / 2)
+}
+
+/// Returns the interval between a node's reports to all nodes.
+pub fn get_report_interval(cluster: &Cluster) -> Duration {
+    REPAIR_TIMEOUT.max(get_forward_interval(cluster) * 4)
 }
 
 /// Returns the largest number of nodes that share one IP address.

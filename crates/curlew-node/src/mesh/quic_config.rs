@@ -16,7 +16,7 @@ use super::congestion::CongestionFactory;
 use crate::Error;
 
 /// Names the version of the protocol between nodes. A peer with another version is refused.
-pub(super) const ALPN_PROTOCOL: &str = "curlew-peer/4";
+pub(super) const ALPN_PROTOCOL: &str = "curlew-peer/5";
 
 /// Messages in flight to one peer. Stream credit is returned once per eighth of this.
 pub(super) const MAX_STREAM_COUNT: usize = 768;

@@ -113,13 +113,14 @@ impl Dissemination {
             return Ok(());
         }
         let mut remaining_bytes = MAX_MESSAGE_BYTES;
-        let mut serve_batches = |context: &mut Context, ids: &[BatchId]| {
+        let mut serve_batches = |context: &mut Context, ids: &[BatchId], is_requested: bool| {
             let mut bodies = Vec::new();
             for id in ids {
                 if let Some(batch) = safety.get_undecided_batch(id) {
                     store.insert_verified(batch, context.now);
                 }
                 if remaining_bytes > 0
+                    && (is_requested || !store.is_replicated(id))
                     && let Some((body, transmissions)) = store.get_sendable(id)
                     && transmissions.try_record_fetch(peer)
                 {
@@ -130,7 +131,7 @@ impl Dissemination {
             send_bodies(context, NodeSet::from_node(peer), bodies);
             remaining_bytes > 0
         };
-        serve_batches(context, &fetch.batch_ids);
+        serve_batches(context, &fetch.batch_ids, true);
         for (after, until) in &fetch.gaps {
             let heights = self
                 .proposals
@@ -148,7 +149,7 @@ impl Dissemination {
                     context.outbox.send(peer, Message::Proposal(proposal));
                     // The peer probably holds the batches of a term's first proposal.
                     if stored.signed.parent.term == height.term
-                        && !serve_batches(context, &stored.batch_ids)
+                        && !serve_batches(context, &stored.batch_ids, false)
                     {
                         return Ok(());
                     }

@@ -46,7 +46,6 @@ pub(crate) struct Dissemination {
     /// The highest proposal that names this node as aggregator.
     aggregated_height: Height,
     next_nack_at: Duration,
-    is_proposer_bypassed: bool,
 }
 
 impl Dissemination {
@@ -68,7 +67,6 @@ impl Dissemination {
             envelope_ids: RecentIds::new(routing::ENVELOPE_ID_COUNT),
             aggregated_height: Height::default(),
             next_nack_at: Duration::ZERO,
-            is_proposer_bypassed: false,
             aggregation: Aggregation::new(cluster, context.node),
         }
     }
@@ -79,19 +77,14 @@ impl Dissemination {
         self.proposer_heard_at = None;
         self.fetcher = Fetcher::default();
         self.next_nack_at = context.now;
-        self.is_proposer_bypassed = false;
     }
 
-    /// Returns `true` when messages begin to bypass the link to the proposer.
-    pub fn poll(&mut self, context: &Context, safety: &Safety) -> bool {
+    pub fn poll(&mut self, context: &Context, safety: &Safety) {
         self.proposals
             .remove_expired(context, safety.get_decided().get_height());
         (self.aggregation).remove_finished(context, safety.get_certificates().get_newest_height());
-        let Some(proposer) = context.get_proposer().filter(|node| *node != context.node) else {
-            return false;
-        };
-        self.links.monitor_peer(proposer, context.now);
-        let is_bypassed = self.links.needs_bypass(context, proposer);
-        !std::mem::replace(&mut self.is_proposer_bypassed, is_bypassed) && is_bypassed
+        if let Some(proposer) = context.get_proposer().filter(|node| *node != context.node) {
+            self.links.monitor_peer(proposer, context.now);
+        }
     }
 }

@@ -86,7 +86,9 @@ impl Dissemination {
             // The first proposer may have withheld the batch, so its successor sends it again.
             // Doing so in every term, or for a large request, would keep slow links full. Voters fetch those.
             let is_small = batch.get_body().get_byte_count() <= MAX_BATCH_BYTES;
-            if store.get_term_count(&batch.get_id()) > u32::from(is_small) {
+            if store.is_replicated(&batch.get_id())
+                || store.get_term_count(&batch.get_id()) > u32::from(is_small)
+            {
                 return None;
             }
             take_unsent(

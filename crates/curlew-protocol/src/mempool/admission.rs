@@ -9,11 +9,21 @@ use std::time::Duration;
 
 use curlew_types::{DELTA, OperatorId};
 
-use super::Load;
 use crate::tuning::TARGET_LATENCY;
 
 /// 72,000 requests of one update.
 const MAX_WINDOW: usize = 792_000;
+
+/// The minimums of all nodes' windows together: 1.8 s of the peak. They keep a slow proposer, or a
+/// change of proposer, from throttling the load.
+const MIN_CLUSTER_WINDOW: f64 = 396_000.0;
+
+/// What the protocol tells the admission control.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Load {
+    /// One after a quorum has reported a batch of this node's lane late. It then falls to zero.
+    pub congestion: f64,
+}
 
 /// An admitted request's part of the window, until [`Admission::complete`] or [`Admission::cancel`].
 #[derive(Debug)]
@@ -58,7 +68,8 @@ impl Admission {
     }
 
     pub fn set_load(&mut self, load: Load) {
-        self.min_window = load.compute_min_cluster_window() as usize / self.node_count;
+        let factor = (1.0 - load.congestion).max(1.0 / 16.0);
+        self.min_window = (MIN_CLUSTER_WINDOW * factor) as usize / self.node_count;
     }
 
     /// An operator may add a request while its undecided cost is below this value. It is a limit and
@@ -291,19 +302,10 @@ mod tests {
     }
 
     #[test]
-    fn lower_floor_only_above_peak_or_while_saturated() {
+    fn lower_minimum_only_while_lane_is_congested() {
         let mut admission = Admission::new(120);
-        for (cost_rate, utilization, expected_window) in [
-            (220_000.0, 0.5, 3300),
-            (900_000.0, 0.5, 825),
-            (110_000.0, 1.0, 206),
-            (0.0, 0.0, 3300),
-        ] {
-            admission.set_load(Load {
-                utilization,
-                cost_rate,
-                is_backing_off: false,
-            });
+        for (congestion, expected_window) in [(0.0, 3300), (0.75, 825), (1.0, 206), (0.0, 3300)] {
+            admission.set_load(Load { congestion });
             assert_eq!(admission.get_window(), expected_window);
         }
     }

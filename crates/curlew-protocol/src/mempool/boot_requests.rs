@@ -10,7 +10,7 @@ use curlew_types::{Author, Height, NodeIndex, NodeSet, Request, WireRequest, ver
 use crate::context::Context;
 use crate::message::Message;
 use crate::misbehavior::{Misbehavior, check_format};
-use crate::tuning::{KEEP_ALIVE_INTERVAL, LATE_TIMEOUT, OVERDUE_TIMEOUT, RETRY_TIMEOUT};
+use crate::tuning::{KEEP_ALIVE_INTERVAL, LAG_TIMEOUT, OVERDUE_TIMEOUT, RETRY_TIMEOUT};
 
 /// Returns a height that the proposer's next proposal is sure to reach, and so the highest boot
 /// record that it can be asked to propose.
@@ -108,7 +108,7 @@ impl BootRequests {
         self.own
             .take_if(|(request, _)| request.is_dominated_by(decided));
         if (self.own.as_ref())
-            .is_some_and(|(_, sent_at)| context.has_expired(*sent_at, LATE_TIMEOUT))
+            .is_some_and(|(_, sent_at)| context.has_expired(*sent_at, LAG_TIMEOUT))
         {
             self.send_own_request(context, context.cluster.get_all_nodes());
         }

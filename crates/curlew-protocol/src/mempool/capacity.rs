@@ -42,7 +42,11 @@ impl<'a> Capacity<'a> {
 
     /// Returns whether the table has room for `request` and the unproposed requests of `tracker`.
     /// The caller then adds `request` to `tracker`.
-    pub fn try_reserve_entries(&mut self, tracker: &RequestTracker<()>, request: &Request) -> bool {
+    pub fn try_reserve_entries<T: Default>(
+        &mut self,
+        tracker: &RequestTracker<T>,
+        request: &Request,
+    ) -> bool {
         let (table, max_entry_count) = (self.table, self.max_entry_count);
         let has_room = |count: usize| (table.get_entry_count() + count) as u64 <= max_entry_count;
         if has_room(tracker.get_cost() + request.get_update_count()) {

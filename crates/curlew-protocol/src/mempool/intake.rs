@@ -1,72 +1,87 @@
 //! The proposer's requests, from their verification until they are decided.
 //!
-//! The proposer seals its own batches. So voters get each request once, however many ingress nodes
-//! forwarded it, and in a few large batches, however small the forwarded ones were.
+//! A lane's batch is proposed by its id. The proposer seals forwarded and nacked requests into batches
+//! of its own, so voters get each once, and in a few large batches.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use curlew_safety::{ProposalChain, Safety};
-use curlew_types::{Author, Request};
+use curlew_table::Table;
+use curlew_types::Request;
 
 use super::Batch;
 use super::capacity::Capacity;
-use super::load::LoadMeter;
 use super::queue::Class;
 use super::rate_limits::RateLimits;
 use super::tracker::RequestTracker;
+use super::window::Window;
 use crate::context::Context;
 use crate::message::{BatchBody, MAX_LIST_LENGTH, MAX_PROPOSAL_BYTES};
 use crate::tuning::{
-    EFFICIENT_BATCH_BYTES, LAG_TIMEOUT, MAX_PROPOSAL_COST, PEAK_REQUEST_RATE, RETRY_TIMEOUT,
-    WINDOW_BYTES_PER_COST,
+    DECISION_TIMEOUT, EFFICIENT_BATCH_BYTES, LAG_TIMEOUT, MAX_PROPOSAL_COST, PEAK_BYTES_PER_SECOND,
+    RETRY_TIMEOUT,
 };
 
+const MIN_WINDOW_BYTES: usize = PEAK_BYTES_PER_SECOND / 2;
+
+/// What the proposer checks before it takes a request. Each is `None` for requests that a node has
+/// voted for: no certificate may form without them.
 #[derive(Default)]
+pub(super) struct Limits<'a> {
+    pub rates: Option<&'a RateLimits>,
+    pub capacity: Option<Capacity<'a>>,
+}
+
 pub(crate) struct Intake {
-    pub(super) tracker: RequestTracker<()>,
+    /// Each request, with the bytes that it takes in the window.
+    pub(super) tracker: RequestTracker<usize>,
     unsealed: Vec<Request>,
     unsealed_bytes: usize,
     /// Sealed and not yet proposed, each with the cost that it counts for in a proposal.
     sealed: VecDeque<(Batch, usize)>,
-    /// How many of the last of `sealed` have not been sent ahead.
-    unsent_count: usize,
-    /// Time and cost of the adoptions within `LAG_TIMEOUT`.
-    decisions: VecDeque<(Duration, usize)>,
-    decided_cost: usize,
+    /// Those of `sealed` that are to be sent ahead.
+    unsent: Vec<Batch>,
+    /// Bounds the requests that this node sends to the voters itself, until they are decided.
+    window: Window,
+    undecided_bytes: usize,
+    decided_at: Option<Duration>,
+}
+
+impl Default for Intake {
+    fn default() -> Self {
+        Self {
+            tracker: RequestTracker::default(),
+            unsealed: Vec::new(),
+            unsealed_bytes: 0,
+            sealed: VecDeque::new(),
+            unsent: Vec::new(),
+            window: Window::new(LAG_TIMEOUT, MIN_WINDOW_BYTES),
+            undecided_bytes: 0,
+            decided_at: None,
+        }
+    }
 }
 
 impl Intake {
-    /// Returns the classes of batches that may be verified now.
-    ///
-    /// The window holds what was decided within `LAG_TIMEOUT`, so that is the longest queue at the
-    /// voters. Announced batches, whose rate is bounded, pass it while certificates form. Otherwise they
-    /// would only add to what the next certificate needs, and nacked ones pass, which it may depend on.
+    /// Returns the classes of batches that may be verified now. While no certificate forms, nacked
+    /// batches pass the window, since the next one may depend on them.
     pub(super) fn get_open_classes(
         &self,
         context: &Context,
-        load_meter: &LoadMeter,
         verifying_bytes: usize,
     ) -> &'static [Class] {
-        let window = (self.decided_cost).max(load_meter.compute_min_proposer_window());
-        let cost = self.tracker.get_cost() + verifying_bytes / WINDOW_BYTES_PER_COST;
-        match (cost < window, self.is_stalled(context)) {
-            (true, _) if !self.is_proposal_full() => Class::ALL,
-            (true, true) => &[Class::Announced, Class::Nacked],
-            (false, true) => &[Class::Nacked],
-            (_, false) => &[Class::Announced],
+        if self.undecided_bytes + verifying_bytes < self.window.get_byte_count() {
+            &[Class::Nacked, Class::Forwarded]
+        } else if self.is_stalled(context) {
+            &[Class::Nacked]
+        } else {
+            &[]
         }
     }
 
     pub(super) fn is_stalled(&self, context: &Context) -> bool {
-        (self.decisions.back()).is_none_or(|(time, _)| context.has_expired(*time, RETRY_TIMEOUT))
-    }
-
-    /// Whether requests queue at the voters, and `author` has more than an equal share of one second of the peak.
-    pub(super) fn is_congested_by(&self, author: Author) -> bool {
-        self.tracker.get_cost() > self.decided_cost * 3 / 4
-            && self.tracker.get_update_count(author) * self.tracker.get_author_count()
-                > PEAK_REQUEST_RATE
+        (self.decided_at).is_none_or(|time| context.has_expired(time, RETRY_TIMEOUT))
     }
 
     pub fn has_requests(&self) -> bool {
@@ -77,28 +92,40 @@ impl Intake {
         self.sealed.iter().map(|(_, cost)| cost).sum::<usize>() >= MAX_PROPOSAL_COST
     }
 
-    /// Adds the new ones of `requests`, and returns whether there were any. `rate_limits` and
-    /// `capacity` are `None` for requests that a node has voted for: no certificate may form without them.
+    /// Tracks the new `request` and returns `true`, if it is within `limits`.
+    fn try_track_request(&mut self, request: &Request, limits: &mut Limits, now: Duration) -> bool {
+        let author = request.get_author();
+        let is_within_limits = (limits.rates).is_none_or(|rates| {
+            rates.may_propose(author, self.tracker.get_update_count(author), now)
+        }) && (limits.capacity.as_mut())
+            .is_none_or(|capacity| capacity.try_reserve_entries(&self.tracker, request));
+        if is_within_limits {
+            self.tracker.insert(request, None, now);
+        }
+        is_within_limits
+    }
+
+    /// Puts a tracked request into this node's next batch.
+    fn push_unsealed(&mut self, request: &Request, now: Duration) {
+        let byte_count = BatchBody::measure_request(request);
+        self.tracker.insert(request, None, now).data = byte_count;
+        self.undecided_bytes += byte_count;
+        self.unsealed_bytes += byte_count;
+        self.unsealed.push(request.clone());
+    }
+
+    /// Adds the new ones of `requests` to this node's own batches, and returns whether there were any.
     pub(super) fn add_requests<'a>(
         &mut self,
         requests: impl IntoIterator<Item = &'a Request>,
-        rate_limits: Option<&RateLimits>,
-        mut capacity: Option<&mut Capacity>,
+        mut limits: Limits,
         now: Duration,
     ) -> bool {
         let previous_count = self.tracker.get_request_count();
         for request in requests {
-            let author = request.get_author();
-            if !self.tracker.contains(request)
-                && rate_limits.is_none_or(|limits| {
-                    limits.may_propose(author, self.tracker.get_update_count(author), now)
-                })
-                && (capacity.as_mut())
-                    .is_none_or(|capacity| capacity.try_reserve_entries(&self.tracker, request))
+            if !self.tracker.contains(request) && self.try_track_request(request, &mut limits, now)
             {
-                self.tracker.insert(request, None, now);
-                self.unsealed_bytes += BatchBody::measure_request(request);
-                self.unsealed.push(request.clone());
+                self.push_unsealed(request, now);
             }
         }
         if self.unsealed_bytes >= EFFICIENT_BATCH_BYTES {
@@ -107,27 +134,49 @@ impl Intake {
         self.tracker.get_request_count() > previous_count
     }
 
+    /// Adds a batch that a quorum holds, unless nothing in it is new. If some of its requests exceed
+    /// `limits`, the others go into this node's own batches.
+    pub(super) fn add_reported_batch(
+        &mut self,
+        batch: Batch,
+        decided: &Table,
+        limits: &mut Limits,
+        now: Duration,
+    ) {
+        let (mut added, mut is_complete) = (Vec::new(), true);
+        for request in batch.get_requests() {
+            if self.tracker.contains(request) || request.is_dominated_by(decided) {
+                continue;
+            }
+            match self.try_track_request(request, limits, now) {
+                true => added.push(request),
+                false => is_complete = false,
+            }
+        }
+        if !is_complete {
+            (added.into_iter()).for_each(|request| self.push_unsealed(request, now));
+        } else if !added.is_empty() {
+            self.sealed.push_back((batch.clone(), batch.compute_cost()));
+        }
+    }
+
     fn seal_requests(&mut self) {
         self.unsealed_bytes = 0;
         for batch in Batch::iter_sealed(self.unsealed.drain(..)) {
             self.sealed.push_back((batch.clone(), batch.compute_cost()));
-            self.unsent_count += 1;
+            self.unsent.push(batch);
         }
     }
 
     /// Returns the batches to send ahead of their proposal.
     pub fn take_unsent(&mut self) -> Vec<Batch> {
-        let sent_count = self.sealed.len() - std::mem::take(&mut self.unsent_count);
-        (self
-            .sealed
-            .range(sent_count..)
-            .map(|(batch, _)| batch.clone()))
-        .collect()
+        std::mem::take(&mut self.unsent)
     }
 
     /// Returns the batches of the next proposal.
     pub fn take_proposal(&mut self) -> Vec<Batch> {
         self.seal_requests();
+        self.unsent.clear();
         let (mut batches, mut total_cost, mut byte_count) = (Vec::new(), 0, 0);
         while total_cost < MAX_PROPOSAL_COST
             && byte_count < MAX_PROPOSAL_BYTES / 2
@@ -138,7 +187,6 @@ impl Intake {
             batches.push(batch);
             total_cost += cost;
         }
-        self.unsent_count = self.unsent_count.min(self.sealed.len());
         batches
     }
 
@@ -147,34 +195,34 @@ impl Intake {
     pub fn restart(&mut self, safety: &Safety, now: Duration) {
         let previous = std::mem::take(self);
         let decided = safety.get_decided().get_table();
-        for batch in safety.iter_undecided_batches() {
+        let unproposed = previous.sealed.iter().map(|(batch, cost)| (batch, *cost));
+        let undecided = safety.iter_undecided_batches().map(|batch| (batch, 0));
+        for (batch, cost) in undecided.chain(unproposed) {
             if !batch.is_dominated_by(decided) {
                 for request in batch.get_requests() {
                     self.tracker.insert(request, None, now);
                 }
-                self.sealed.push_back((batch.clone(), 0));
+                self.sealed.push_back((batch.clone(), cost));
             }
         }
-        let requests = previous.tracker.iter().map(|entry| &entry.request);
-        self.add_requests(
-            requests.filter(|request| !request.is_dominated_by(decided)),
-            None,
-            None,
-            now,
-        );
+        let requests = (previous.tracker.iter().map(|entry| &entry.request))
+            .filter(|request| !request.is_dominated_by(decided));
+        self.add_requests(requests, Limits::default(), now);
     }
 
     pub(super) fn remove_decided(&mut self, context: &Context, chain: &ProposalChain) {
-        let previous_cost = self.tracker.get_cost();
-        if !self.tracker.remove_decided(chain).is_empty() {
-            let cost = previous_cost - self.tracker.get_cost();
-            self.decisions.push_back((context.now, cost));
-            self.decided_cost += cost;
+        let decided = self.tracker.remove_decided(chain);
+        if !decided.is_empty() {
+            let byte_count = decided.iter().map(|entry| entry.data).sum();
+            self.undecided_bytes -= byte_count;
+            self.window.record_acknowledgment(byte_count, context.now);
+            self.decided_at = Some(context.now);
         }
-        while let Some((_, cost)) =
-            (self.decisions).pop_front_if(|(time, _)| context.has_expired(*time, LAG_TIMEOUT))
+        if (decided.iter())
+            .any(|entry| entry.data > 0 && context.has_expired(entry.added_at, DECISION_TIMEOUT))
         {
-            self.decided_cost -= cost;
+            self.window.record_late_acknowledgment(context.now);
         }
+        self.window.update_limits(context, MIN_WINDOW_BYTES);
     }
 }

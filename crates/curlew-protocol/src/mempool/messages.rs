@@ -4,36 +4,31 @@ use curlew_safety::ProposalChain;
 use curlew_types::{NodeIndex, NodeSet, WireRequest};
 
 use super::Mempool;
-use super::queue::{Class, QueuedBatch};
-use super::verification::Origin;
+use super::queue::Class;
 use crate::context::Context;
 use crate::interface::Action;
-use crate::message::{Announcement, BatchBody, BatchId, Fetch, MAX_LIST_LENGTH, Message, Nack};
-use crate::misbehavior::{Misbehavior, check_author, check_format};
+use crate::message::{BatchBody, BatchId, Fetch, MAX_LIST_LENGTH, Message, Nack};
+use crate::misbehavior::{Misbehavior, check_format};
+use crate::tuning::MAX_BATCH_BYTES;
 
 impl Mempool {
-    fn enqueue_batch(&mut self, context: &Context, origin: Origin, body: BatchBody) {
-        let (class, peer) = match &origin {
-            Origin::Announced(announcement) => (Class::Announced, announcement.node),
-            Origin::Nacked(peer) => (Class::Nacked, *peer),
-            Origin::Forwarded(peer) => (Class::Forwarded, *peer),
-            Origin::Proposed => unreachable!("the store queues proposed batches"),
-        };
-        let queued_at = context.now;
-        (self.queue).push(
-            class,
-            peer,
-            QueuedBatch {
-                origin,
-                body,
-                queued_at,
-            },
-        );
+    pub fn handle_forward(&mut self, context: &Context, sender: NodeIndex, body: BatchBody) {
+        if self.is_proposing && body.get_byte_count() <= MAX_BATCH_BYTES {
+            (self.queue).push_batch(Class::Forwarded, sender, body, context.now);
+        }
     }
 
-    pub fn handle_forward(&mut self, context: &Context, sender: NodeIndex, body: BatchBody) {
-        if self.is_proposing {
-            self.enqueue_batch(context, Origin::Forwarded(sender), body);
+    /// `peers` are the nodes whose direct links are up.
+    pub fn serve_lane_fetch(
+        &mut self,
+        context: &mut Context,
+        peers: NodeSet,
+        sender: NodeIndex,
+        owner: NodeIndex,
+        positions: (u64, u64),
+    ) {
+        if owner != context.node || self.writer.try_subscribe(context, sender, peers) {
+            (self.lanes).serve_fetch(context, &self.store, sender, owner, positions);
         }
     }
 
@@ -45,70 +40,6 @@ impl Mempool {
         requests: Vec<WireRequest>,
     ) -> Result<(), Misbehavior> {
         (self.boot_requests).handle_requests(context, chain, sender, requests)
-    }
-
-    pub fn handle_announcement(
-        &mut self,
-        context: &mut Context,
-        sender: NodeIndex,
-        announcement: Announcement,
-        body: BatchBody,
-    ) -> Result<(), Misbehavior> {
-        check_author(announcement.node, sender)?;
-        check_format(
-            announcement.covers_batch(&context.cluster, &body),
-            "an announcement names another batch, or its slot is too short",
-        )?;
-        let is_new = !self.censorship.is_slot_claimed(&announcement);
-        if !self.censorship.claim_slot(context, &announcement)? {
-            return Ok(());
-        }
-        if self.is_proposing {
-            self.retrieval.add_announced(&announcement, context.now);
-            self.retrieve_body(context, sender, &body);
-        } else if is_new {
-            self.store.insert_body(&body, context.now);
-            self.enqueue_batch(context, Origin::Announced(Box::new(announcement)), body);
-        }
-        Ok(())
-    }
-
-    pub fn handle_conflict(
-        &mut self,
-        context: &Context,
-        conflict: Box<[Announcement; 2]>,
-    ) -> Result<(), Misbehavior> {
-        self.censorship.handle_conflict(context, conflict)
-    }
-
-    pub fn handle_offer(
-        &mut self,
-        context: &mut Context,
-        sender: NodeIndex,
-        announcements: &[Announcement],
-    ) -> Result<(), Misbehavior> {
-        check_format(
-            announcements.len() <= MAX_LIST_LENGTH,
-            "an offer exceeds MAX_LIST_LENGTH",
-        )?;
-        if !self.is_proposing {
-            return Ok(());
-        }
-        // The sender may have missed a broadcast, and a conflict that a peer sent here had none.
-        let nodes = NodeSet::from_iter(announcements.iter().map(|announcement| announcement.node));
-        for conflict in (nodes.iter()).filter_map(|node| self.censorship.get_conflict(node)) {
-            (context.outbox).send(sender, Message::AnnouncementConflict(conflict));
-        }
-        let mut ids = Vec::new();
-        for announcement in announcements {
-            if self.censorship.claim_slot(context, announcement)?
-                && self.retrieval.add_announced(announcement, context.now)
-            {
-                ids.push(announcement.batch_id);
-            }
-        }
-        self.fetch_batches(context, sender, ids, &[]);
-        Ok(())
     }
 
     pub fn handle_nack(
@@ -157,23 +88,30 @@ impl Mempool {
         }
     }
 
-    /// Queues `body` if an offer or a nack has named it.
+    /// Queues `body` if a nack has named it.
     pub fn retrieve_body(&mut self, context: &Context, peer: NodeIndex, body: &BatchBody) {
-        let origins = self.retrieval.take_origins(context, peer, body);
-        if origins.is_empty() {
+        if self.retrieval.try_queue_body(peer, body, context.now) {
+            (self.queue).push_batch(Class::Nacked, peer, body.clone(), context.now);
+        } else {
             self.keep_late_body(context, Some(peer), body);
-        }
-        for origin in origins {
-            self.enqueue_batch(context, origin, body.clone());
         }
     }
 
     /// Keeps the needed bodies of a late envelope. A body's id proves it, whatever its age and origin.
-    pub fn handle_late_payload(&mut self, context: &Context, payload: &[u8]) {
+    pub fn handle_late_payload(&mut self, context: &mut Context, payload: &[u8]) {
         let bodies = match Message::decode(payload) {
             Ok(Message::Batches(bodies)) => bodies,
             Ok(Message::Proposal(proposal)) => proposal.batches,
             Ok(Message::Nack(nack)) => nack.batches,
+            Ok(Message::LaneBatch { header, body, .. }) => {
+                // Nobody answers for an invalid one.
+                let (sender, store) = (context.node, &mut self.store);
+                (self
+                    .lanes
+                    .handle_batch(context, store, sender, (header, body), false))
+                .ok();
+                return;
+            }
             _ => return,
         };
         for body in &bodies {

@@ -1,4 +1,4 @@
-//! Decides from whom the proposer fetches the batches that offers and nacks name.
+//! Decides from whom the proposer fetches the batches that nacks name.
 
 use std::time::Duration;
 
@@ -6,10 +6,9 @@ use curlew_scheduling::TokenBucket;
 use curlew_types::{Cluster, NodeIndex, NodeSet};
 use rand::RngExt;
 
-use super::verification::Origin;
 use crate::IdMap;
 use crate::context::Context;
-use crate::message::{Announcement, BatchBody, BatchId};
+use crate::message::{BatchBody, BatchId};
 use crate::tuning::{OVERDUE_TIMEOUT, get_nack_bytes, get_repair_rate};
 
 /// Of the fewest honest nodes that can end a term, the proposer asks this many on average. Faulty
@@ -21,12 +20,9 @@ const BATCH_OVERHEAD_BYTES: usize = 2 << 10;
 #[derive(Default)]
 struct NeededBatch {
     named_at: Duration,
-    /// Until the body has been queued for that announcement.
-    announcement: Option<Box<Announcement>>,
     /// Only these peers answer for the content. Others may pass on a body without verifying it.
     nackers: NodeSet,
-    is_queued_as_announced: bool,
-    is_queued_as_nacked: bool,
+    is_queued: bool,
     is_requested: bool,
 }
 
@@ -58,20 +54,6 @@ impl Retrieval {
         })
     }
 
-    /// Returns whether the announced batch is still needed.
-    pub fn add_announced(&mut self, announcement: &Announcement, now: Duration) -> bool {
-        let needed = self.get_needed(announcement.batch_id, now);
-        let get_length =
-            |announcement: &Announcement| announcement.slot_us.end - announcement.slot_us.start;
-        // A faulty node may announce the same id with a slot that is too short for the batch.
-        if !needed.is_queued_as_announced
-            && needed.announcement.as_deref().map(get_length) < Some(get_length(announcement))
-        {
-            needed.announcement = Some(Box::new(announcement.clone()));
-        }
-        !needed.is_queued_as_announced
-    }
-
     /// Returns whether the batch that `peer` has nacked is still needed.
     pub fn add_nacked(&mut self, peer: NodeIndex, id: BatchId, now: Duration) -> bool {
         if !self.nack_buckets[usize::from(peer)].try_take(size_of::<BatchId>(), now) {
@@ -79,7 +61,7 @@ impl Retrieval {
         }
         let needed = self.get_needed(id, now);
         needed.nackers.insert(peer);
-        !needed.is_queued_as_nacked
+        !needed.is_queued
     }
 
     /// Returns whether to ask the peer that has just named the needed batch `id`.
@@ -90,32 +72,15 @@ impl Retrieval {
             || context.rng.random_range(0..honest_count) < HONEST_SOURCE_COUNT
     }
 
-    /// Returns the reasons for which `body`, which `peer` holds, must now be verified.
-    pub fn take_origins(
-        &mut self,
-        context: &Context,
-        peer: NodeIndex,
-        body: &BatchBody,
-    ) -> Vec<Origin> {
-        let mut origins = Vec::new();
-        let Some(needed) = self.needed.get_mut(&body.get_id()) else {
-            return origins;
-        };
-        if let Some(announcement) = needed.announcement.take()
-            && announcement.covers_batch(&context.cluster, body)
-        {
-            needed.is_queued_as_announced = true;
-            origins.push(Origin::Announced(announcement));
+    /// Returns whether `body`, which `peer` holds, must now be verified.
+    pub fn try_queue_body(&mut self, peer: NodeIndex, body: &BatchBody, now: Duration) -> bool {
+        let is_needed = (self.needed.get(&body.get_id()))
+            .is_some_and(|needed| !needed.is_queued && needed.nackers.contains(peer))
+            && self.try_charge_body(Some(peer), body, now);
+        if is_needed {
+            self.get_needed(body.get_id(), now).is_queued = true;
         }
-        if !needed.is_queued_as_nacked
-            && needed.nackers.contains(peer)
-            && self.try_charge_body(Some(peer), body, context.now)
-        {
-            self.get_needed(body.get_id(), context.now)
-                .is_queued_as_nacked = true;
-            origins.push(Origin::Nacked(peer));
-        }
-        origins
+        is_needed
     }
 
     /// Returns whether `body` is within `peer`'s rate of nacked batches, or that of late envelopes.

@@ -1,4 +1,4 @@
-//! Recent batches by id: those that proposals name, and those that peers may fetch.
+//! Recent batches by id: those that proposals name, those of lanes, and those that peers may fetch.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -7,13 +7,14 @@ use curlew_types::{NodeIndex, NodeSet};
 use foldhash::HashMap;
 
 use super::Batch;
+use super::verification::Origin;
 use crate::context::Context;
 use crate::interface::MAX_MESSAGE_BYTES;
 use crate::message::{BatchBody, BatchId};
 use crate::outbox::Transmissions;
 use crate::tuning::{DELTA, RETENTION_TIMEOUT};
 
-/// Above this, the oldest entries are evicted early. A node fetches again what it still needs.
+/// Above this, the oldest entries outside lanes are evicted early. A node fetches again what it still needs.
 const MAX_STORED_BYTES: usize = 64 << 20;
 /// Upper bound on the bodies from one peer that no proposal has named yet.
 const MAX_UNNAMED_BYTES: usize = MAX_MESSAGE_BYTES;
@@ -38,6 +39,10 @@ struct Entry {
     term_count: u32,
     /// The peer that sent the body, until a proposal names it.
     charged_peer: Option<NodeIndex>,
+    /// The number of positions in lanes that hold the batch. The entry stays while there is one.
+    pin_count: usize,
+    /// A quorum has reported holding the batch.
+    is_replicated: bool,
     used_at: Duration,
     transmissions: Transmissions,
 }
@@ -67,6 +72,8 @@ pub(crate) struct BatchStore {
     /// Each entry once, with its `used_at` as of the time that it was added here.
     expiry_queue: VecDeque<(Duration, BatchId)>,
     byte_count: usize,
+    /// The part of `byte_count` in pinned entries, which the lanes bound.
+    pinned_bytes: usize,
     unnamed_bytes: BTreeMap<NodeIndex, usize>,
     /// Candidates for verification: named ones, then those sent ahead of their proposal.
     verification_queues: [VecDeque<BatchId>; 2],
@@ -104,9 +111,45 @@ impl BatchStore {
         self.use_entry(batch.get_id(), now).state = State::Verified(batch.clone());
     }
 
+    pub(super) fn pin_body(&mut self, body: &BatchBody, now: Duration) {
+        self.insert_body(body, now);
+        let entry = self.use_entry(body.get_id(), now);
+        entry.pin_count += 1;
+        self.pinned_bytes += entry.get_memory_bytes() * usize::from(entry.pin_count == 1);
+    }
+
+    /// Drops a body that nothing else needs, so that a flooded lane evicts no other batch.
+    pub(super) fn unpin_body(&mut self, id: &BatchId) {
+        let entry = self.entries.get_mut(id).expect("a pinned entry stays");
+        entry.pin_count -= 1;
+        if entry.pin_count == 0 {
+            self.pinned_bytes -= entry.get_memory_bytes();
+            if let Some(body) =
+                (entry.body).take_if(|_| !entry.is_named && entry.charged_peer.is_none())
+            {
+                self.byte_count -= body.get_byte_count();
+                entry.state = State::Unverified;
+            }
+        }
+    }
+
+    pub(super) fn mark_replicated(&mut self, id: &BatchId) {
+        if let Some(entry) = self.entries.get_mut(id) {
+            entry.is_replicated = true;
+        }
+    }
+
+    pub fn is_replicated(&self, id: &BatchId) -> bool {
+        self.entries
+            .get(id)
+            .is_some_and(|entry| entry.is_replicated)
+    }
+
     /// Stores `body` if a proposal names it. Returns whether the store holds it.
     pub(super) fn complete_entry(&mut self, body: &BatchBody, now: Duration) -> bool {
-        let is_missing = (self.entries.get(&body.get_id())).map(|entry| entry.body.is_none());
+        let is_missing = (self.entries.get(&body.get_id()))
+            .filter(|entry| entry.is_named || entry.body.is_some())
+            .map(|entry| entry.body.is_none());
         if is_missing == Some(true) {
             self.insert_body(body, now);
         }
@@ -162,13 +205,16 @@ impl BatchStore {
         self.entries.get(id)?.body.as_ref()
     }
 
-    pub fn get_verified(&self, ids: &[BatchId]) -> Result<Vec<Batch>, Unusable> {
-        let get_batch = |id| match self.entries.get(id).map(|entry| &entry.state) {
-            Some(State::Verified(batch)) => Ok(batch.clone()),
+    pub(super) fn get_batch(&self, id: &BatchId) -> Result<&Batch, Unusable> {
+        match self.entries.get(id).map(|entry| &entry.state) {
+            Some(State::Verified(batch)) => Ok(batch),
             Some(State::Invalid) => Err(Unusable::Invalid),
             _ => Err(Unusable::NotVerifiedYet),
-        };
-        ids.iter().map(get_batch).collect()
+        }
+    }
+
+    pub fn get_verified(&self, ids: &[BatchId]) -> Result<Vec<Batch>, Unusable> {
+        ids.iter().map(|id| self.get_batch(id).cloned()).collect()
     }
 
     /// Returns a stored body, and the record of the peers that this node has sent it to.
@@ -177,26 +223,53 @@ impl BatchStore {
         Some((entry.body.as_ref()?, &mut entry.transmissions))
     }
 
-    pub(super) fn take_unverified(&mut self) -> Option<BatchBody> {
+    pub(super) fn is_unverified(&self, id: &BatchId) -> bool {
+        (self.entries.get(id)).is_some_and(|entry| matches!(entry.state, State::Unverified))
+    }
+
+    /// Returns the body `id`, unless its verification has begun.
+    pub(super) fn start_verification(&mut self, id: &BatchId) -> Option<BatchBody> {
+        let entry = self.entries.get_mut(id)?;
+        let body = entry
+            .body
+            .clone()
+            .filter(|_| matches!(entry.state, State::Unverified))?;
+        entry.state = State::Verifying;
+        Some(body)
+    }
+
+    /// Returns the next body that a proposal names, or else one that was sent ahead of its proposal.
+    pub(super) fn take_unverified(&mut self) -> Option<(Origin, BatchBody)> {
         loop {
             let id = (self.verification_queues.iter_mut()).find_map(VecDeque::pop_front)?;
-            if let Some(entry) = self.entries.get_mut(&id)
-                && let (Some(body), State::Unverified) = (&entry.body, &entry.state)
-            {
-                entry.state = State::Verifying;
-                return Some(body.clone());
+            if let Some(body) = self.start_verification(&id) {
+                let is_pinned = self.entries[&id].pin_count > 0;
+                return Some((
+                    if is_pinned {
+                        Origin::Lane
+                    } else {
+                        Origin::Proposed
+                    },
+                    body,
+                ));
             }
         }
     }
 
     pub(super) fn set_result(&mut self, id: &BatchId, batch: Option<Batch>) {
-        if batch.is_none() {
+        let Some(entry) = self
+            .entries
+            .get_mut(id)
+            .filter(|entry| entry.body.is_some())
+        else {
+            return;
+        };
+        // The owner of a lane answers for its batches.
+        if batch.is_none() && (entry.is_named || entry.charged_peer.is_some()) {
             self.has_invalid_body = true;
             self.verification_queues[1].clear();
         }
-        if let Some(entry) = self.entries.get_mut(id) {
-            entry.state = batch.map_or(State::Invalid, State::Verified);
-        }
+        entry.state = batch.map_or(State::Invalid, State::Verified);
     }
 
     /// Bodies outlive terms, but a new proposer starts with fresh limits.
@@ -220,14 +293,17 @@ impl BatchStore {
     /// What has arrived since the last adoption stays, so that a stall transmits no body again.
     pub(super) fn remove_expired(&mut self, context: &Context) {
         while let Some((used_at, id)) = self.expiry_queue.pop_front_if(|(used_at, _)| {
-            self.byte_count > MAX_STORED_BYTES
+            self.byte_count - self.pinned_bytes > MAX_STORED_BYTES
                 || (*used_at <= self.adopted_at && context.has_expired(*used_at, RETENTION_TIMEOUT))
         }) {
             let mut entry = self
                 .entries
                 .remove(&id)
                 .expect("only this loop removes entries");
-            if entry.used_at > used_at + DELTA {
+            if entry.pin_count > 0 {
+                self.expiry_queue.push_back((context.now, id));
+                self.entries.insert(id, entry);
+            } else if entry.used_at > used_at + DELTA {
                 self.expiry_queue.push_back((entry.used_at, id));
                 self.entries.insert(id, entry);
             } else {
@@ -276,7 +352,10 @@ mod tests {
         for _ in 0..2 {
             assert!(store.receive_body(&context, 1, body, true));
         }
-        assert_eq!(store.take_unverified().map(|body| body.get_id()), Some(id));
+        assert_eq!(
+            store.take_unverified().map(|(_, body)| body.get_id()),
+            Some(id)
+        );
         assert!(store.take_unverified().is_none());
         store.set_result(&id, Some(batch.clone()));
         assert!(store.get_verified(&[id]).is_ok());

@@ -10,7 +10,7 @@ use curlew_types::{Author, Height, Request, RequestId};
 use foldhash::HashMap;
 
 use super::Batch;
-use crate::tuning::{RETRY_TIMEOUT, WINDOW_BYTES_PER_COST};
+use crate::tuning::RETRY_TIMEOUT;
 
 /// Upper bound on the table lookups of one poll that find nothing.
 const MAX_FAILED_LOOKUP_COUNT: usize = 256;
@@ -41,7 +41,6 @@ pub(super) struct RequestTracker<T> {
     lookups: VecDeque<(Duration, u64)>,
     update_counts: HashMap<Author, usize>,
     cost: usize,
-    byte_count: usize,
 }
 
 impl<T> Default for RequestTracker<T> {
@@ -54,7 +53,6 @@ impl<T> Default for RequestTracker<T> {
             lookups: VecDeque::new(),
             update_counts: HashMap::default(),
             cost: 0,
-            byte_count: 0,
         }
     }
 }
@@ -64,17 +62,12 @@ impl<T: Default> RequestTracker<T> {
         self.entries.len()
     }
 
-    /// Returns the requests' load on the processors or on the links, whichever is greater.
     pub fn get_cost(&self) -> usize {
-        self.cost.max(self.byte_count / WINDOW_BYTES_PER_COST)
+        self.cost
     }
 
     pub fn get_update_count(&self, author: Author) -> usize {
         self.update_counts.get(&author).copied().unwrap_or(0)
-    }
-
-    pub fn get_author_count(&self) -> usize {
-        self.update_counts.len()
     }
 
     pub fn contains(&self, request: &Request) -> bool {
@@ -86,18 +79,14 @@ impl<T: Default> RequestTracker<T> {
         self.entries.values()
     }
 
-    /// Like [`Self::iter`], from the number `sequence` on and with each request's number.
-    pub fn iter_from(&self, sequence: u64) -> impl Iterator<Item = (u64, &Tracked<T>)> {
-        (self.entries.range(sequence..)).map(|(sequence, entry)| (*sequence, entry))
+    pub fn is_unproposed(&self, request: &Request) -> bool {
+        (self.sequences.get(&request.get_id()))
+            .is_some_and(|sequence| !self.entries[sequence].is_proposed())
     }
 
     /// Returns the lowest height whose certificate would decide a request.
     pub fn get_awaited_height(&self) -> Option<Height> {
         self.proposed.keys().next().copied()
-    }
-
-    pub fn get(&self, sequence: u64) -> Option<&Tracked<T>> {
-        self.entries.get(&sequence)
     }
 
     /// Returns the entry of `request`, which stays as it is if it exists. `proposed_height` is the
@@ -114,7 +103,6 @@ impl<T: Default> RequestTracker<T> {
             *self.update_counts.entry(request.get_author()).or_default() +=
                 request.get_update_count();
             self.cost += request.get_cost();
-            self.byte_count += request.get_bytes().len();
             match proposed_height {
                 Some(height) => self.proposed.entry(height).or_default().push(sequence),
                 None => self.lookups.push_back((now + RETRY_TIMEOUT, sequence)),
@@ -138,23 +126,16 @@ impl<T: Default> RequestTracker<T> {
             self.update_counts.remove(&request.get_author());
         }
         self.cost -= request.get_cost();
-        self.byte_count -= request.get_bytes().len();
         Some(entry)
     }
 
-    /// Visits every request.
-    pub fn remove_if(&mut self, mut is_removed: impl FnMut(&mut Tracked<T>) -> bool) {
-        let sequences: Vec<u64> = (self.entries.iter_mut())
-            .filter_map(|(sequence, entry)| is_removed(entry).then_some(*sequence))
-            .collect();
-        for sequence in sequences {
-            self.remove(sequence);
-        }
+    pub fn remove_request(&mut self, request: &Request) -> Option<Tracked<T>> {
+        self.remove(*self.sequences.get(&request.get_id())?)
     }
 
     pub fn remove_expired(&mut self, lifetime: Duration, now: Duration) -> Vec<Tracked<T>> {
         std::iter::from_fn(|| {
-            let (sequence, oldest) = self.iter_from(0).next()?;
+            let (&sequence, oldest) = self.entries.first_key_value()?;
             (now >= oldest.added_at + lifetime).then(|| self.remove(sequence))?
         })
         .collect()

@@ -5,17 +5,35 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use curlew_table::Table;
 use curlew_types::{
-    Author, Cluster, NodeIndex, Request, WireRequest, remove_redundant_requests, verify_requests,
+    Cluster, NodeIndex, Request, WireRequest, remove_redundant_requests, verify_requests,
 };
+
+use rand::RngExt;
 
 use super::Batch;
 use crate::IdMap;
-use crate::message::{Announcement, BatchBody, BatchId};
+use crate::context::Context;
+use crate::interface::Action;
+use crate::message::{BatchBody, BatchId};
 use crate::misbehavior::{Misbehavior, check_format};
 use crate::recent_ids::RecentIds;
+use crate::tuning::MAX_BATCH_BYTES;
 
 /// About one second of the peak load. Older copies are recognized as decided instead.
 const CACHE_GENERATION_BYTES: usize = 6 << 20;
+
+/// Each [`Source`] has this many jobs, so none can starve another.
+const MAX_JOB_COUNT: usize = 3;
+
+/// Where a job takes its input.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Source {
+    /// What proposals name, or are expected to.
+    Store,
+    Lanes,
+    /// Forwarded and nacked batches.
+    Queue,
+}
 
 /// Why a batch is verified, and who answers for its content.
 #[derive(Clone, Debug)]
@@ -24,12 +42,13 @@ pub(super) enum Origin {
     Proposed,
     Forwarded(NodeIndex),
     Nacked(NodeIndex),
-    Announced(Box<Announcement>),
+    /// It is in a lane, so every node must agree on whether it is valid.
+    Lane,
 }
 
 /// The requests that this node has recently verified, shared by its jobs.
 #[derive(Clone)]
-pub(super) struct VerifiedCache(Arc<Mutex<RecentIds<Request>>>);
+struct VerifiedCache(Arc<Mutex<RecentIds<Request>>>);
 
 impl VerifiedCache {
     pub fn new() -> Self {
@@ -52,24 +71,96 @@ impl VerifiedCache {
     }
 }
 
-/// A computation that the driver runs for [`crate::Action::Verify`].
-pub struct VerificationJob {
-    pub(super) cluster: Arc<Cluster>,
-    /// The node's decided table. Requests that it dominates are dropped.
-    pub(super) decided: Table,
-    /// Unproposed requests of these operators are dropped before their verification.
-    pub(super) dropped_operators: Vec<Author>,
-    /// No certificate forms, so nothing is dropped from a nacked batch.
-    pub(super) needs_nacked_batches: bool,
-    /// A secret random number.
-    pub(super) sample_index: usize,
-    pub(super) cache: VerifiedCache,
-    pub(super) inputs: Vec<(Origin, BatchBody)>,
+/// Starts the jobs, and counts those that run.
+pub(super) struct Verifier {
+    cache: VerifiedCache,
+    /// By source.
+    job_counts: [usize; 3],
+    /// The input size of the running jobs of [`Source::Queue`].
+    queue_bytes: usize,
 }
 
-/// For each input its id, and a batch of the requests that are not yet decided.
+impl Verifier {
+    pub fn new() -> Self {
+        Self {
+            cache: VerifiedCache::new(),
+            job_counts: [0; 3],
+            queue_bytes: 0,
+        }
+    }
+
+    pub fn cache_requests(&self, requests: &[Request]) {
+        self.cache.insert_all(requests);
+    }
+
+    pub fn has_free_job(&self, source: Source) -> bool {
+        self.job_counts[source as usize] < MAX_JOB_COUNT
+    }
+
+    pub fn get_queue_bytes(&self) -> usize {
+        self.queue_bytes
+    }
+
+    /// Returns whether `source` had a free job, and `take_input` any input for it.
+    pub fn start_job(
+        &mut self,
+        context: &mut Context,
+        decided: &Table,
+        source: Source,
+        mut take_input: impl FnMut(&Context) -> Option<(Origin, BatchBody)>,
+    ) -> bool {
+        let (mut inputs, mut byte_count) = (Vec::new(), 0);
+        while self.has_free_job(source)
+            && byte_count < MAX_BATCH_BYTES
+            && let Some((origin, body)) = take_input(context)
+        {
+            byte_count += body.get_byte_count();
+            inputs.push((origin, body));
+        }
+        if inputs.is_empty() {
+            return false;
+        }
+        self.job_counts[source as usize] += 1;
+        self.queue_bytes += byte_count * usize::from(matches!(source, Source::Queue));
+        context.outbox.push_action(Action::Verify(VerificationJob {
+            source,
+            cluster: context.cluster.clone(),
+            decided: decided.clone(),
+            sample_index: context.rng.random::<u32>() as usize,
+            cache: self.cache.clone(),
+            inputs,
+        }));
+        true
+    }
+
+    pub fn finish_job(&mut self, output: VerificationOutput) -> Vec<BatchResult> {
+        self.job_counts[output.source as usize] -= 1;
+        self.queue_bytes -= output.byte_count * usize::from(matches!(output.source, Source::Queue));
+        output.results
+    }
+}
+
+/// A computation that the driver runs for [`crate::Action::Verify`].
+pub struct VerificationJob {
+    source: Source,
+    cluster: Arc<Cluster>,
+    /// The node's decided table. Requests that it dominates are dropped, except from a lane's batch.
+    decided: Table,
+    /// A secret random number.
+    sample_index: usize,
+    cache: VerifiedCache,
+    inputs: Vec<(Origin, BatchBody)>,
+}
+
+/// An input's origin and id, and a batch of its remaining requests.
+type BatchResult = (Origin, BatchId, Result<Batch, Misbehavior>);
+
 #[derive(Debug)]
-pub struct VerificationOutput(pub(super) Vec<(Origin, BatchId, Result<Batch, Misbehavior>)>);
+pub struct VerificationOutput {
+    source: Source,
+    byte_count: usize,
+    results: Vec<BatchResult>,
+}
 
 impl VerificationJob {
     pub fn get_byte_count(&self) -> usize {
@@ -93,11 +184,6 @@ impl VerificationJob {
                     None => &self.verify_once(requests.iter())?,
                 };
                 let requests: Vec<Request> = (requests.iter())
-                    .filter(|request| {
-                        !(matches!(origin, Origin::Announced(_))
-                            && (self.dropped_operators.contains(&request.get_author())
-                                || request.is_dominated_by(&self.decided)))
-                    })
                     .map(|request| verified[&request.get_id()].clone())
                     .collect();
                 Ok(if requests.len() == request_count {
@@ -108,7 +194,11 @@ impl VerificationJob {
             };
             (origin.clone(), body.get_id(), build_batch())
         });
-        VerificationOutput(results.collect())
+        VerificationOutput {
+            source: self.source,
+            byte_count: self.get_byte_count(),
+            results: results.collect(),
+        }
     }
 
     /// Returns the requests of `body` that must be verified, and the number of all its requests.
@@ -127,17 +217,6 @@ impl VerificationJob {
             !has_boot_request || matches!(origin, Origin::Proposed | Origin::Nacked(_)),
             "an ingress's batch holds a boot request",
         )?;
-        let is_dropped =
-            |request: &WireRequest| self.dropped_operators.contains(&request.get_author());
-        match origin {
-            // All or nothing, for the same reason as below.
-            Origin::Announced(_) if requests.iter().all(is_dropped) => requests.clear(),
-            Origin::Proposed | Origin::Announced(_) => {}
-            Origin::Nacked(_) if self.needs_nacked_batches => {}
-            Origin::Forwarded(_) | Origin::Nacked(_) => {
-                requests.retain(|request| !is_dropped(request))
-            }
-        }
         let may_be_redundant = match origin {
             // An honest proposer has dropped the decided requests. A random sample finds padding,
             // and lets through no more of it on average than the batch has new requests.
@@ -148,8 +227,7 @@ impl VerificationJob {
                         .is_some_and(is_decided)
             }
             Origin::Forwarded(_) | Origin::Nacked(_) => true,
-            // The proposer and the nodes that time it must agree on whether the batch is valid.
-            Origin::Announced(_) => false,
+            Origin::Lane => false,
         };
         if may_be_redundant {
             remove_redundant_requests(&mut requests, is_decided);
@@ -202,13 +280,12 @@ mod tests {
         let job = VerificationJob {
             cluster: build_context(0).cluster,
             decided: Table::default().join_records(decided.iter_records()),
-            dropped_operators: Vec::new(),
-            needs_nacked_batches: false,
+            source: Source::Store,
             sample_index: 0,
             cache: VerifiedCache::new(),
             inputs: bodies.map(|body| (Origin::Proposed, body)).into(),
         };
-        let results = job.run().0;
+        let results = job.run().results;
         assert_eq!(results[0].2.as_ref().unwrap().get_requests(), [fresh]);
         assert!(matches!(results[1].2, Err(Misbehavior::Verification(_))));
     }

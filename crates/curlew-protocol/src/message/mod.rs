@@ -1,23 +1,23 @@
 //! Messages between nodes. Nothing in a decoded message has been verified.
 
-mod announcement;
 mod envelope;
+mod lane;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 pub use curlew_safety::{BatchBody, BatchId};
 use curlew_types::{
-    Evidence, Height, NodeSet, PartialCertificate, SignedProposal, TermVote, Vote, WireCertificate,
-    WireRequest, WireTermCertificate, encode_borsh,
+    Evidence, Height, NodeIndex, NodeSet, PartialCertificate, SignedProposal, TermVote, Vote,
+    WireCertificate, WireRequest, WireTermCertificate, encode_borsh,
 };
 
-pub use self::announcement::Announcement;
 pub use self::envelope::Envelope;
+pub use self::lane::{LaneHeader, LaneReport, MAX_LANE_LENGTH};
 use crate::Deficits;
 use crate::Role;
 use crate::interface::Priority;
 
-/// Upper bound on the ids, gaps or announcements in one message.
+/// Upper bound on the ids or gaps in one message.
 pub const MAX_LIST_LENGTH: usize = 1024;
 /// Upper bound on the batches that one proposal names.
 pub const MAX_PROPOSAL_BYTES: usize = 12 << 20;
@@ -25,22 +25,27 @@ pub const MAX_PROPOSAL_BYTES: usize = 12 << 20;
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Message {
     Heartbeat(Box<Heartbeat>),
-    /// An ingress's requests for the proposer of `term_certificate`, which may not have entered its term yet.
-    Forward {
-        term_certificate: WireTermCertificate,
-        batch: BatchBody,
-    },
+    /// An ingress's small requests for the proposer, which may drop them.
+    Forward(BatchBody),
     /// Boot requests for the proposer, or a node's own late one for all nodes.
     BootRequests(Vec<WireRequest>),
-    /// Requests that the proposer may be censoring, from their ingress to all nodes.
-    Announcement {
-        announcement: Announcement,
-        batch: BatchBody,
+    /// `is_for_region` asks the receiver to pass the batch on to its region.
+    LaneBatch {
+        header: LaneHeader,
+        body: BatchBody,
+        is_for_region: bool,
     },
-    /// For the proposer: the sender holds these batches, and complains unless they get decided.
-    Offer(Vec<Announcement>),
-    /// Two announcements for one slot, which end their signer's announcements in that term.
-    AnnouncementConflict(Box<[Announcement; 2]>),
+    /// The sender holds these batches and misses the receiver's report or proposal, or it knows a higher base.
+    LaneHeaders(Vec<LaneHeader>),
+    LaneReport(LaneReport),
+    /// Asks for the batches of `owner` between two positions. The owner also makes the sender a forwarder.
+    LaneFetch {
+        owner: NodeIndex,
+        after: u64,
+        before: u64,
+    },
+    /// Two batches at one position, which close their lane for the epoch.
+    LaneFork(Box<[LaneHeader; 2]>),
     /// Bodies ahead of their proposal, or the answer to a fetch.
     Batches(Vec<BatchBody>),
     Proposal(Box<Proposal>),
@@ -170,8 +175,8 @@ impl Message {
             Self::Proposal(proposal) if proposal.is_for_region || !proposal.batches.is_empty() => {
                 Priority::Stream
             }
-            Self::Forward { .. }
-            | Self::Announcement { .. }
+            Self::Forward(_)
+            | Self::LaneBatch { .. }
             | Self::Batches(_)
             | Self::Nack(_)
             | Self::CatchUp(_)
@@ -185,9 +190,13 @@ impl Message {
     pub fn may_bypass(&self) -> bool {
         matches!(
             self,
-            Self::Forward { .. }
+            Self::Forward(_)
                 | Self::BootRequests(_)
-                | Self::Offer(_)
+                | Self::LaneBatch { .. }
+                | Self::LaneHeaders(_)
+                | Self::LaneReport(_)
+                | Self::LaneFetch { .. }
+                | Self::LaneFork(_)
                 | Self::Batches(_)
                 | Self::Proposal(_)
                 | Self::KeepAlive { .. }

@@ -19,7 +19,7 @@ use crate::dissemination::Links;
 use crate::message::Message;
 use crate::outbox::Effect;
 use crate::tuning::{
-    COMPLAINT_INTERVAL, FIRST_PROGRESS_TIMEOUT, FORWARD_TIMEOUT, FRESHNESS_TIMEOUT,
+    COMPLAINT_INTERVAL, DECISION_TIMEOUT, FIRST_PROGRESS_TIMEOUT, FRESHNESS_TIMEOUT,
     HEARTBEAT_INTERVAL, PROGRESS_TIMEOUT, SILENCE_TIMEOUT,
 };
 
@@ -30,7 +30,7 @@ pub(crate) struct Observations {
     /// The timestamp of the term's newest proposal is too far ahead for a vote.
     pub is_proposal_early: bool,
     /// Moving the proposer would interrupt the drain of a backlog.
-    pub is_saturated: bool,
+    pub is_lagging: bool,
     pub is_voting: bool,
     /// The nodes, this one included, whose disks are lost. They need another node's certificates to vote again.
     pub lost_nodes: NodeSet,
@@ -134,7 +134,7 @@ impl Pacemaker {
     pub fn poll(&mut self, context: &mut Context, links: &Links, observations: &Observations) {
         self.delay_bound.record_voters(links.get_voting_peers());
         context.delay_bound = self.delay_bound.get_duration();
-        let settled_at = if observations.is_saturated {
+        let settled_at = if observations.is_lagging {
             context.now
         } else {
             self.restarted_at
@@ -213,7 +213,7 @@ impl Pacemaker {
             Some("the proposer's clock is ahead")
         } else if has_expired(self.progress_at, progress_timeout) {
             Some("no fresh certificate has arrived")
-        } else if observations.has_overdue_request && has_expired(None, FORWARD_TIMEOUT) {
+        } else if observations.has_overdue_request && has_expired(None, DECISION_TIMEOUT) {
             Some("a request is overdue")
         } else {
             None

@@ -264,9 +264,7 @@ impl Replica {
 
     fn poll_components(&mut self) {
         self.poll_certificates();
-        if (self.dissemination).poll(&self.context, &self.safety) {
-            self.mempool.handle_new_proposer_path(&mut self.context);
-        }
+        self.dissemination.poll(&self.context, &self.safety);
         if !self.must_catch_up() {
             (self.dissemination).fetch_missing(
                 &mut self.context,
@@ -274,27 +272,17 @@ impl Replica {
                 &mut self.mempool.store,
             );
         }
-        if (self.dissemination.proposer.iter()).any(|proposer| proposer.is_congested(&self.context))
-        {
-            self.mempool.load_meter.record_congestion(self.context.now);
-        }
         let relieved_peers = self.dissemination.links.take_relieved_peers(&self.context);
         if !relieved_peers.is_empty() && !self.pacemaker.is_progressing(&self.context) {
             self.mempool.store.renew_fetches(relieved_peers);
             self.dissemination.proposals.renew_fetches(relieved_peers);
         }
         let has_quorum = self.has_voting_quorum();
-        self.mempool
-            .poll(&mut self.context, &self.safety, has_quorum);
+        let links = &self.dissemination.links;
+        (self.mempool).poll(&mut self.context, &self.safety, links, has_quorum);
 
         let has_overdue_request = |replica: &Self| {
-            let newest = replica.dissemination.proposals.get_newest();
-            let proposed_height = newest.map(|stored| stored.signed.header.height);
-            (replica.mempool).has_overdue_request(
-                &replica.context,
-                replica.safety.get_chain(),
-                proposed_height,
-            )
+            (replica.mempool).has_overdue_request(&replica.context, &replica.safety)
         };
         if has_overdue_request(self) || !self.pacemaker.is_progressing(&self.context) {
             self.verify_newest_certificate();
@@ -307,7 +295,7 @@ impl Replica {
                 header.height.term == self.context.get_term()
                     && is_timestamp_early(header, self.context.unix_us)
             }),
-            is_saturated: self.mempool.load_meter.is_saturated(),
+            is_lagging: self.mempool.lanes.is_lagging(),
             is_voting: self.safety.get_role() == Role::Voting,
             lost_nodes: self.get_lost_nodes(),
             has_quorum,
@@ -364,10 +352,12 @@ impl StateMachine for Replica {
         }
         let mut actions = Vec::new();
         self.collect_actions(&mut actions);
+        let is_progressing = self.pacemaker.is_progressing(&self.context);
         (self.mempool).finish_event(
             &mut self.context,
             self.safety.get_chain(),
-            self.builder.has_backlog,
+            &self.dissemination.links,
+            is_progressing,
         );
         self.collect_actions(&mut actions);
         actions
@@ -420,7 +410,7 @@ impl StateMachine for Replica {
             pending_request_count: self.safety.iter_pending_requests().count(),
             forwarded_request_count: self.mempool.get_submitted_count(),
             has_timed_out_request: self.mempool.has_timed_out_request(context.now),
-            load: self.mempool.load_meter.get_load(),
+            load: self.mempool.get_load(),
             evidence: context.penalties.evidence.values().cloned().collect(),
             rate_limits: self.mempool.rate_limits.get_state(context),
             counters: Counters {

@@ -42,25 +42,40 @@ impl Replica {
         } = self;
         match message {
             Message::Heartbeat(heartbeat) => self.handle_heartbeat(sender, *heartbeat)?,
-            Message::Forward {
-                term_certificate,
-                batch,
-            } => {
-                self.handle_term_certificate(term_certificate)?;
-                self.mempool.handle_forward(&self.context, sender, batch);
-            }
+            Message::Forward(body) => mempool.handle_forward(context, sender, body),
             Message::BootRequests(requests) => {
                 mempool.handle_boot_requests(context, safety.get_chain(), sender, requests)?
             }
-            Message::Announcement {
-                announcement,
-                batch,
-            } => mempool.handle_announcement(context, sender, announcement, batch)?,
-            Message::Offer(announcements) => {
-                mempool.handle_offer(context, sender, &announcements)?
+            Message::LaneBatch {
+                header,
+                body,
+                is_for_region,
+            } => {
+                let store = &mut mempool.store;
+                (mempool.lanes).handle_batch(
+                    context,
+                    store,
+                    sender,
+                    (header, body),
+                    is_for_region,
+                )?
             }
-            Message::AnnouncementConflict(conflict) => {
-                mempool.handle_conflict(context, conflict)?
+            Message::LaneHeaders(headers) => {
+                (mempool.lanes).handle_headers(context, &mut mempool.store, sender, &headers)?
+            }
+            Message::LaneReport(report) => {
+                (mempool.lanes).handle_report(context, &mut mempool.store, sender, &report)?
+            }
+            Message::LaneFetch {
+                owner,
+                after,
+                before,
+            } => {
+                let peers = dissemination.links.get_peers();
+                mempool.serve_lane_fetch(context, peers, sender, owner, (after, before))
+            }
+            Message::LaneFork(fork) => {
+                (mempool.lanes).handle_fork(context, &mut mempool.store, fork)?
             }
             Message::Batches(bodies) => {
                 dissemination.handle_bodies(context, &mut mempool.store, sender, &bodies);
@@ -172,7 +187,7 @@ impl Replica {
     }
 
     fn enter_term(&mut self, certificate: TermCertificate) {
-        // First, so that requests that are already decided do not go to the new proposer.
+        // First, so that a new proposer does not name batches that are already decided.
         self.verify_newest_certificate();
         let context = &mut self.context;
         (context.outbox).push_action(Action::GrantWindow(
@@ -185,9 +200,7 @@ impl Replica {
 
     pub(super) fn handle_connection(&mut self, peer: NodeIndex) {
         self.send_heartbeats(NodeSet::from_node(peer), None);
-        if Some(peer) == self.context.get_proposer() {
-            self.mempool.handle_new_proposer_path(&mut self.context);
-        }
+        (self.mempool.lanes).handle_connection(&mut self.context, peer);
     }
 
     /// `echo` is the probe that the heartbeats answer, if any.

@@ -157,9 +157,7 @@ impl Replica {
     fn handle_built_proposal(&mut self, signed: &SignedProposal, batches: &[Batch]) {
         let height = signed.header.height;
         self.builder.built_at = self.context.now;
-        let decided = self.safety.get_decided().get_table();
-        self.mempool
-            .record_proposal(&mut self.context, decided, batches, height);
+        (self.mempool).record_proposal(batches, height, self.context.now);
         self.update_backlog();
         if height <= self.safety.get_certificates().get_newest_height() {
             return self.adopt_from_chain();

@@ -73,7 +73,7 @@ pub enum Domain {
     Coordinator,
     ProofOfPossession,
     SealReply,
-    Announcement,
+    Lane,
 }
 
 impl Domain {
@@ -92,7 +92,7 @@ impl Domain {
             Self::Coordinator => b"CURLEW-V1-COORDINATOR:",
             Self::Seal => b"CURLEW-V1-SEAL:",
             Self::SealReply => b"CURLEW-V1-SEAL-REPLY:",
-            Self::Announcement => b"CURLEW-V1-ANNOUNCEMENT:",
+            Self::Lane => b"CURLEW-V1-LANE:",
         }
     }
 }

@@ -1,0 +1,149 @@
+//! Forwards small requests to the proposer. That is a shortcut with no obligation: whatever the
+//! proposer does not take in time goes into this node's lane.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use curlew_table::Table;
+use curlew_types::Request;
+
+use super::Batch;
+use super::tracker::RequestTracker;
+use super::window::Window;
+use crate::context::Context;
+use crate::message::{BatchBody, Message};
+use crate::tuning::{DECISION_TIMEOUT, EFFICIENT_BATCH_BYTES, get_forward_interval};
+
+struct Forward {
+    batch: Batch,
+    sent_at: Duration,
+}
+
+pub(super) struct Forwarder {
+    /// Admitted requests that wait for `next_forward_at`.
+    queued: Vec<Request>,
+    next_forward_at: Duration,
+    /// The forwards that the chain lacks, and their size.
+    unproposed: VecDeque<Forward>,
+    unproposed_bytes: usize,
+    proposed: VecDeque<Forward>,
+    pub window: Window,
+}
+
+impl Forwarder {
+    pub fn new(min_window_bytes: usize) -> Self {
+        Self {
+            queued: Vec::new(),
+            next_forward_at: Duration::ZERO,
+            unproposed: VecDeque::new(),
+            unproposed_bytes: 0,
+            proposed: VecDeque::new(),
+            window: Window::new(DECISION_TIMEOUT, min_window_bytes),
+        }
+    }
+
+    pub fn add_requests(&mut self, requests: Vec<Request>) {
+        self.queued.extend(requests);
+    }
+
+    /// Returns when [`Self::forward_requests`] has requests.
+    pub fn get_deadline(&self) -> Option<Duration> {
+        (!self.queued.is_empty()).then_some(self.next_forward_at)
+    }
+
+    /// Returns the requests that must take the lane instead. `is_progressing` says that the term has certificates.
+    pub fn forward_requests(
+        &mut self,
+        context: &mut Context,
+        is_progressing: bool,
+    ) -> Vec<Request> {
+        if self.get_deadline().is_none_or(|time| context.now < time) {
+            return Vec::new();
+        }
+        self.next_forward_at = context.now + get_forward_interval(&context.cluster);
+        let mut requests = std::mem::take(&mut self.queued);
+        if let Some(proposer) = context.get_proposer().filter(|_| is_progressing) {
+            let forwarded = requests.extract_if(.., |request| {
+                let byte_count = BatchBody::measure_request(request);
+                let is_forwarded = byte_count <= EFFICIENT_BATCH_BYTES
+                    && self.unproposed_bytes < self.window.get_byte_count();
+                self.unproposed_bytes += byte_count * usize::from(is_forwarded);
+                is_forwarded
+            });
+            for batch in Batch::iter_sealed(forwarded) {
+                (context.outbox).send(proposer, Message::Forward(batch.get_body().clone()));
+                let sent_at = context.now;
+                self.unproposed.push_back(Forward { batch, sent_at });
+            }
+        }
+        requests
+    }
+
+    fn pop_unproposed_if(&mut self, predicate: impl Fn(&Forward) -> bool) -> Option<Forward> {
+        let forward = self.unproposed.pop_front_if(|forward| predicate(forward))?;
+        self.unproposed_bytes -= forward.batch.get_body().get_byte_count();
+        Some(forward)
+    }
+
+    fn acknowledge_forward(&mut self, forward: Forward, now: Duration) {
+        (self.window).record_acknowledgment(forward.batch.get_body().get_byte_count(), now);
+        self.proposed.push_back(forward);
+    }
+
+    /// Acknowledges the forwards whose requests the chain holds.
+    pub fn record_proposal(&mut self, tracker: &RequestTracker<()>, now: Duration) {
+        while let Some(forward) = self.pop_unproposed_if(|forward| {
+            !(forward.batch.get_requests().iter()).any(|request| tracker.is_unproposed(request))
+        }) {
+            self.acknowledge_forward(forward, now);
+        }
+    }
+
+    /// Returns the requests that `tip_table` lacks after `proposal_timeout`, and those that are
+    /// undecided after `DECISION_TIMEOUT`: a proposal that no other node gets is no progress.
+    pub fn take_late_requests(
+        &mut self,
+        context: &Context,
+        tracker: &RequestTracker<()>,
+        tip_table: &Table,
+        proposal_timeout: Duration,
+    ) -> Vec<Request> {
+        let (mut late, now) = (Vec::new(), context.now);
+        while let Some(forward) =
+            self.pop_unproposed_if(|forward| now >= forward.sent_at + proposal_timeout)
+        {
+            // The proposer leaves out a request that is already superseded.
+            let is_missing = |request: &Request| {
+                tracker.is_unproposed(request) && !request.is_dominated_by(tip_table)
+            };
+            if forward.batch.get_requests().iter().any(is_missing) {
+                late.push(forward);
+            } else {
+                self.acknowledge_forward(forward, now);
+            }
+        }
+        late.extend(std::iter::from_fn(|| {
+            (self.proposed)
+                .pop_front_if(|forward| context.has_expired(forward.sent_at, DECISION_TIMEOUT))
+        }));
+        let mut requests = list_requests(late);
+        requests.retain(|request| tracker.contains(request));
+        if !requests.is_empty() {
+            self.window.record_late_acknowledgment(now);
+        }
+        self.record_proposal(tracker, now);
+        requests
+    }
+
+    /// Returns the requests that the former proposer has not proposed. The window stays as it is.
+    pub fn enter_term(&mut self) -> Vec<Request> {
+        self.unproposed_bytes = 0;
+        list_requests(self.unproposed.drain(..))
+    }
+}
+
+fn list_requests(forwards: impl IntoIterator<Item = Forward>) -> Vec<Request> {
+    (forwards.into_iter())
+        .flat_map(|forward| forward.batch.get_requests().to_vec())
+        .collect()
+}

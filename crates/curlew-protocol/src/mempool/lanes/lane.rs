@@ -1,0 +1,339 @@
+//! One node's lane, as this node knows it. The bodies are pinned in the [`BatchStore`].
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use curlew_types::{Height, MAX_REQUEST_BYTES, NodeIndex, NodeSet, Request};
+
+use crate::context::Context;
+use crate::mempool::{Batch, BatchStore, Unusable};
+use crate::message::{BatchBody, BatchId, LaneHeader, MAX_LANE_LENGTH};
+use crate::misbehavior::Misbehavior;
+use crate::outbox::Transmissions;
+use crate::tuning::RETRY_TIMEOUT;
+
+/// An owner adds no batch while those above its base have this size.
+pub(super) const MAX_LANE_BYTES: usize = 4 << 20;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Stage {
+    Unproposed,
+    /// The chain's table at this height holds the batch.
+    Proposed(Height),
+    /// The proposer owes none of its requests any more.
+    Settled,
+}
+
+pub(super) struct Entry {
+    pub header: LaneHeader,
+    byte_count: usize,
+    pub received_at: Duration,
+    /// The nodes that have reported this position.
+    pub holders: NodeSet,
+    /// When `holders` became a quorum.
+    pub reported_at: Option<Duration>,
+    pub stage: Stage,
+    /// The last term in which this node, as the proposer, has taken the batch.
+    taken_term: u64,
+    pub transmissions: Transmissions,
+}
+
+pub(super) struct Lane {
+    base: u64,
+    /// The header that has raised `base` last.
+    base_header: Option<LaneHeader>,
+    /// By position, all above `base`.
+    entries: BTreeMap<u64, Entry>,
+    /// This node has verified every entry up to here.
+    verified_position: u64,
+    /// The low bits of the position that each node has reported last.
+    reports: Vec<Option<u16>>,
+    next_lookup_at: Duration,
+}
+
+fn covers_position(report: u16, position: u64) -> bool {
+    u64::from(report.wrapping_sub(position as u16)) <= MAX_LANE_LENGTH
+}
+
+impl Lane {
+    pub fn new(node_count: usize) -> Self {
+        Self {
+            base: 0,
+            base_header: None,
+            entries: BTreeMap::new(),
+            verified_position: 0,
+            reports: vec![None; node_count],
+            next_lookup_at: Duration::ZERO,
+        }
+    }
+
+    pub fn get_base(&self) -> u64 {
+        self.base
+    }
+
+    /// Returns the proof of the base, if that is above `position`.
+    pub fn get_base_header_above(&self, position: u64) -> Option<&LaneHeader> {
+        (self.base_header.as_ref()).filter(|header| header.base > position)
+    }
+
+    pub fn get_entry(&self, position: u64) -> Option<&Entry> {
+        self.entries.get(&position)
+    }
+
+    pub fn get_entry_mut(&mut self, position: u64) -> Option<&mut Entry> {
+        self.entries.get_mut(&position)
+    }
+
+    pub fn get_last_entry(&self) -> Option<&Entry> {
+        self.entries.values().next_back()
+    }
+
+    /// Returns a header for `position` whose signature has been verified.
+    pub fn find_header(&self, position: u64) -> Option<&LaneHeader> {
+        (self.get_entry(position).map(|entry| &entry.header))
+            .or((self.base_header.as_ref()).filter(|header| header.position == position))
+    }
+
+    /// Returns the highest position that the owner is known to have signed.
+    pub fn get_highest_position(&self) -> u64 {
+        let headers = [
+            self.get_last_entry().map(|entry| &entry.header),
+            self.base_header.as_ref(),
+        ];
+        let positions = headers.into_iter().flatten().map(|header| header.position);
+        positions.max().unwrap_or(0)
+    }
+
+    pub fn get_verified_position(&self) -> u64 {
+        self.verified_position
+    }
+
+    /// Returns the positions around the first gap. The second is `u64::MAX` if no entry follows it.
+    pub fn find_gap(&self) -> (u64, u64) {
+        let mut last = self.verified_position;
+        for (&position, _) in self.entries.range(last + 1..) {
+            if position > last + 1 {
+                return (last, position);
+            }
+            last = position;
+        }
+        (last, u64::MAX)
+    }
+
+    /// Iterates over the nodes whose reports are not at or shortly before `position`, each with its
+    /// lead. A node whose report has unknown high bits counts as `MAX_LANE_LENGTH` ahead.
+    pub fn iter_leads(&self, position: u64) -> impl Iterator<Item = (NodeIndex, u64)> {
+        (0..).zip(&self.reports).filter_map(move |(node, report)| {
+            let lag = u64::from((position as u16).wrapping_sub((*report)?));
+            (lag > MAX_LANE_LENGTH || self.base_header.is_none())
+                .then(|| (node, ((1 << u16::BITS) - lag).min(MAX_LANE_LENGTH)))
+        })
+    }
+
+    /// Iterates over the verified entries that are not settled.
+    pub fn iter_unsettled(&self) -> impl Iterator<Item = &Entry> {
+        (self.entries.range(..=self.verified_position))
+            .map(|(_, entry)| entry)
+            .filter(|entry| entry.stage != Stage::Settled)
+    }
+
+    pub fn is_settled(&self, position: u64) -> bool {
+        position <= self.base
+            || (self.get_entry(position)).is_some_and(|entry| entry.stage == Stage::Settled)
+    }
+
+    /// Records a valid header of this lane.
+    pub fn record_header(&mut self, store: &mut BatchStore, header: &LaneHeader) {
+        if header.base > self.base || self.base_header.is_none() {
+            self.base_header = Some(header.clone());
+            self.raise_base(store, header.base);
+        }
+    }
+
+    pub fn raise_base(&mut self, store: &mut BatchStore, base: u64) {
+        self.base = self.base.max(base);
+        self.verified_position = self.verified_position.max(base);
+        for (_, entry) in self.entries.extract_if(..=base, |_, _| true) {
+            store.unpin_body(&entry.header.batch_id);
+        }
+    }
+
+    pub fn remove_entries(&mut self, store: &mut BatchStore) {
+        self.verified_position = self.base;
+        for entry in std::mem::take(&mut self.entries).into_values() {
+            store.unpin_body(&entry.header.batch_id);
+        }
+    }
+
+    /// Adds the batch of a recorded `header`. Above the memory limit, the highest positions are dropped,
+    /// so a faulty owner cannot keep some nodes from taking the lowest.
+    pub fn insert_batch(
+        &mut self,
+        context: &Context,
+        store: &mut BatchStore,
+        header: LaneHeader,
+        body: &BatchBody,
+    ) {
+        let position = header.position;
+        if position <= self.base || self.entries.contains_key(&position) {
+            return;
+        }
+        store.pin_body(body, context.now);
+        let mut entry = Entry {
+            header,
+            byte_count: body.get_byte_count(),
+            received_at: context.now,
+            holders: NodeSet::default(),
+            reported_at: None,
+            stage: Stage::Unproposed,
+            taken_term: 0,
+            transmissions: Transmissions::default(),
+        };
+        for (node, report) in (0..).zip(&self.reports) {
+            if report.is_some_and(|report| covers_position(report, position)) {
+                entry.add_holder(context, store, node);
+            }
+        }
+        self.entries.insert(position, entry);
+        while self.count_bytes() > MAX_LANE_BYTES + 2 * MAX_REQUEST_BYTES
+            && let Some((position, entry)) = self.entries.pop_last()
+        {
+            store.unpin_body(&entry.header.batch_id);
+            self.verified_position = self.verified_position.min(position - 1);
+        }
+    }
+
+    fn count_bytes(&self) -> usize {
+        self.entries.values().map(|entry| entry.byte_count).sum()
+    }
+
+    /// Returns whether the report completes a quorum for an entry.
+    pub fn record_report(
+        &mut self,
+        context: &Context,
+        store: &mut BatchStore,
+        node: NodeIndex,
+        report: u16,
+    ) -> bool {
+        let mut has_new_quorum = false;
+        if self.reports[usize::from(node)].replace(report) != Some(report) {
+            for (&position, entry) in &mut self.entries {
+                has_new_quorum |=
+                    covers_position(report, position) && entry.add_holder(context, store, node);
+            }
+        }
+        has_new_quorum
+    }
+
+    /// Returns the next batch to verify. Unless a quorum has reported it, the unsettled batches before
+    /// it must have less than `max_bytes`.
+    pub fn find_unverified(&self, store: &BatchStore, max_bytes: usize) -> Option<BatchId> {
+        let (&position, entry) = (self.entries.range(self.verified_position + 1..))
+            .zip(self.verified_position + 1..)
+            .map_while(|(pair, expected)| (*pair.0 == expected).then_some(pair))
+            .find(|(_, entry)| store.is_unverified(&entry.header.batch_id))?;
+        let unsettled = (self.entries.range(..position))
+            .filter(|(_, entry)| entry.stage != Stage::Settled)
+            .map(|(_, entry)| entry.byte_count);
+        (entry.reported_at.is_some() || unsettled.sum::<usize>() < max_bytes)
+            .then_some(entry.header.batch_id)
+    }
+
+    /// Moves the verified position over the batches that `store` has verified. Returns whether it differs
+    /// from this node's own report. An invalid batch stops the lane until its owner raises the base.
+    pub fn advance_verified(&mut self, context: &mut Context, store: &mut BatchStore) -> bool {
+        while let Some(entry) = self.entries.get_mut(&(self.verified_position + 1)) {
+            let batch = match store.get_batch(&entry.header.batch_id) {
+                Ok(batch) if is_allowed_in_lane(batch) => batch,
+                Err(Unusable::NotVerifiedYet) => break,
+                _ => {
+                    if std::mem::replace(&mut entry.stage, Stage::Settled) != Stage::Settled {
+                        let cause = "a lane's batch holds an invalid request or a node's record";
+                        context.ban_peer(entry.header.owner, Misbehavior::Malformed(cause));
+                    }
+                    break;
+                }
+            };
+            // A proposal has named it first, so its decided requests are unverified and may be invalid.
+            if batch.get_id() != entry.header.batch_id {
+                entry.stage = Stage::Settled;
+            }
+            self.verified_position += 1;
+        }
+        let report = self.verified_position as u16;
+        let is_changed =
+            self.base_header.is_some() && self.reports[usize::from(context.node)] != Some(report);
+        if is_changed {
+            self.record_report(context, store, context.node, report);
+        }
+        is_changed
+    }
+
+    /// Appends the verified batches that a quorum has reported, each once in `term`.
+    pub fn take_reported(&mut self, store: &BatchStore, term: u64, batches: &mut Vec<Batch>) {
+        for (_, entry) in self.entries.range_mut(..=self.verified_position) {
+            if entry.reported_at.is_some()
+                && entry.stage != Stage::Settled
+                && std::mem::replace(&mut entry.taken_term, term) != term
+            {
+                batches.extend(store.get_batch(&entry.header.batch_id).ok().cloned());
+            }
+        }
+    }
+
+    pub fn update_stages(&mut self, mut get_stage: impl FnMut(&Entry) -> Stage) {
+        (self.entries.values_mut()).for_each(|entry| entry.stage = get_stage(entry));
+    }
+
+    /// Makes the next [`Self::look_up_requests`] due.
+    pub fn expedite_lookup(&mut self) {
+        self.next_lookup_at = Duration::ZERO;
+    }
+
+    /// Settles the first batches whose requests all `is_settled`, although no proposal was seen to name
+    /// them. Without a quorum's reports only this node's own are looked up, or an owner could cause any
+    /// number of lookups.
+    pub fn look_up_requests(
+        &mut self,
+        context: &Context,
+        store: &BatchStore,
+        is_settled: impl Fn(&Request) -> bool,
+    ) {
+        if context.now < self.next_lookup_at {
+            return;
+        }
+        for (_, entry) in self.entries.range_mut(..=self.verified_position) {
+            if entry.stage != Stage::Unproposed {
+                continue;
+            }
+            if entry.reported_at.is_none() && entry.header.owner != context.node {
+                return;
+            }
+            if !(store.get_batch(&entry.header.batch_id))
+                .is_ok_and(|batch| batch.get_requests().iter().all(&is_settled))
+            {
+                self.next_lookup_at = context.now + RETRY_TIMEOUT / 2;
+                return;
+            }
+            entry.stage = Stage::Settled;
+        }
+    }
+}
+
+impl Entry {
+    /// Returns whether `node` completes a quorum.
+    fn add_holder(&mut self, context: &Context, store: &mut BatchStore, node: NodeIndex) -> bool {
+        let completes_quorum = self.holders.insert(node)
+            && self.reported_at.is_none()
+            && self.holders.len() >= context.cluster.get_quorum();
+        if completes_quorum {
+            self.reported_at = Some(context.now);
+            store.mark_replicated(&self.header.batch_id);
+        }
+        completes_quorum
+    }
+}
+
+fn is_allowed_in_lane(batch: &Batch) -> bool {
+    (batch.get_requests().iter()).all(|request| request.get_boot_record().is_none())
+}

@@ -1,0 +1,442 @@
+//! Lanes: each node's own sequence of batches, which reaches the other nodes without the proposer.
+//!
+//! The proposer owes only the batches that a quorum has reported holding. That costs it a small message
+//! at any load, so load cannot look like censorship. Safety depends on no position and no report.
+
+mod lane;
+mod repair;
+mod reporter;
+mod writer;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use curlew_scheduling::FairQueue;
+use curlew_types::{Cluster, Height, NodeIndex, NodeSet, Request};
+use foldhash::HashSet;
+
+use self::lane::{Lane, Stage};
+use self::repair::Repair;
+use self::reporter::Reporter;
+pub(super) use self::writer::LaneWriter;
+use super::{Batch, BatchStore};
+use crate::context::Context;
+use crate::dissemination::Links;
+use crate::interface::Action;
+use crate::message::{BatchBody, LaneHeader, LaneReport, Message};
+use crate::misbehavior::{Misbehavior, check_format};
+use crate::tuning::{
+    DECISION_TIMEOUT, EFFICIENT_BATCH_BYTES, GUARANTEED_LANE_BYTES, LAG_TIMEOUT, OVERDUE_TIMEOUT,
+    REQUEST_LIFETIME,
+};
+
+pub(crate) struct Lanes {
+    /// By owner.
+    lanes: Vec<Lane>,
+    /// The lanes that are closed for the epoch, each with two headers of one position.
+    forks: BTreeMap<NodeIndex, Box<[LaneHeader; 2]>>,
+    /// Holds each lane once, and orders them by the bytes that have been verified.
+    schedule: FairQueue<NodeIndex, ()>,
+    /// A lane may have a batch to verify.
+    may_verify: bool,
+    /// The lanes that may have a batch for [`Self::take_reported`].
+    proposable: NodeSet,
+    /// A batch that a quorum reported `LAG_TIMEOUT` ago is undecided.
+    is_lagging: bool,
+    /// The lowest height whose certificate would settle a batch.
+    awaited_height: Option<Height>,
+    reporter: Reporter,
+    repair: Repair,
+}
+
+impl Lanes {
+    pub fn new(cluster: &Cluster) -> Self {
+        let mut schedule = FairQueue::default();
+        let owners = cluster.get_all_nodes().iter();
+        (owners.clone()).for_each(|owner| schedule.push_item(owner, 0, 0, ()));
+        Self {
+            lanes: Vec::from_iter(owners.map(|_| Lane::new(cluster.get_node_count()))),
+            forks: BTreeMap::new(),
+            schedule,
+            may_verify: false,
+            proposable: NodeSet::default(),
+            is_lagging: false,
+            awaited_height: None,
+            reporter: Reporter::default(),
+            repair: Repair::new(cluster),
+        }
+    }
+
+    fn get_lane(&self, owner: NodeIndex) -> &Lane {
+        &self.lanes[usize::from(owner)]
+    }
+
+    pub fn is_lagging(&self) -> bool {
+        self.is_lagging
+    }
+
+    pub fn get_awaited_height(&self) -> Option<Height> {
+        self.awaited_height
+    }
+
+    /// Returns whether the proposer has left a reported batch undecided for too long, as of `time`.
+    /// Another node's lane gets longer, since only this node may have seen a quorum for it.
+    pub fn has_overdue_batch(&self, context: &Context, time: Duration) -> bool {
+        (0..).zip(&self.lanes).any(|(owner, lane)| {
+            let timeout = match owner == context.node {
+                true => DECISION_TIMEOUT,
+                false => OVERDUE_TIMEOUT,
+            };
+            (lane.iter_unsettled().next())
+                .and_then(|entry| entry.reported_at)
+                .is_some_and(|reported_at| time >= reported_at + context.scale_timeout(timeout))
+        })
+    }
+
+    /// Checks `header`, and records its base. Returns `false` if its lane is closed.
+    fn record_header(
+        &mut self,
+        context: &mut Context,
+        store: &mut BatchStore,
+        header: &LaneHeader,
+    ) -> Result<bool, Misbehavior> {
+        let lane = self.lanes.get_mut(usize::from(header.owner));
+        let lane = lane.ok_or(Misbehavior::Malformed("a lane's owner is no node"))?;
+        if self.forks.contains_key(&header.owner) {
+            return Ok(false);
+        }
+        let held = lane.find_header(header.position);
+        check_format(
+            held == Some(header) || header.is_valid(&context.cluster),
+            "a lane's header has an invalid signature or position",
+        )?;
+        if let Some(held) = held.filter(|held| held.conflicts_with(header)) {
+            let fork = Box::new([held.clone(), header.clone()]);
+            self.close_lane(context, store, fork);
+            return Ok(false);
+        }
+        lane.record_header(store, header);
+        Ok(true)
+    }
+
+    /// Every node passes a fork on. One that timed a lane which the others had closed would blame the proposer.
+    fn close_lane(
+        &mut self,
+        context: &mut Context,
+        store: &mut BatchStore,
+        fork: Box<[LaneHeader; 2]>,
+    ) {
+        let owner = fork[0].owner;
+        tracing::warn!(owner, "closed a lane that has two batches at one position");
+        let lane = &mut self.lanes[usize::from(owner)];
+        lane.remove_entries(store);
+        *lane = Lane::new(context.cluster.get_node_count());
+        (context.outbox).multicast(context.get_other_nodes(), Message::LaneFork(fork.clone()));
+        self.forks.insert(owner, fork);
+    }
+
+    pub fn handle_fork(
+        &mut self,
+        context: &mut Context,
+        store: &mut BatchStore,
+        fork: Box<[LaneHeader; 2]>,
+    ) -> Result<(), Misbehavior> {
+        if !self.forks.contains_key(&fork[0].owner) {
+            check_format(
+                fork[0].conflicts_with(&fork[1])
+                    && fork.iter().all(|header| header.is_valid(&context.cluster)),
+                "a fork's headers are invalid, or do not conflict",
+            )?;
+            self.close_lane(context, store, fork);
+        }
+        Ok(())
+    }
+
+    /// `peer` may have restarted, or missed messages.
+    pub fn handle_connection(&mut self, context: &mut Context, peer: NodeIndex) {
+        for fork in self.forks.values() {
+            context.outbox.send(peer, Message::LaneFork(fork.clone()));
+        }
+        self.reporter.repeat_report();
+    }
+
+    pub fn enter_term(&mut self, context: &Context) {
+        self.proposable = context.cluster.get_all_nodes();
+        self.reporter.repeat_report();
+    }
+
+    pub fn handle_batch(
+        &mut self,
+        context: &mut Context,
+        store: &mut BatchStore,
+        sender: NodeIndex,
+        (header, body): (LaneHeader, BatchBody),
+        is_for_region: bool,
+    ) -> Result<(), Misbehavior> {
+        check_format(
+            header.batch_id == body.get_id(),
+            "a lane's header names another batch",
+        )?;
+        let is_open = self.record_header(context, store, &header)?;
+        store.complete_entry(&body, context.now);
+        if !is_open {
+            return Ok(());
+        }
+        if body.get_byte_count() > EFFICIENT_BATCH_BYTES {
+            context.outbox.push_action(Action::GrantWindow(sender));
+        }
+        let owner = header.owner;
+        self.insert_batch(context, store, header.clone(), &body);
+        if is_for_region
+            && (sender == owner || self.repair.has_fetched_from(owner, sender))
+            && let Some(entry) = self.lanes[usize::from(owner)].get_entry_mut(header.position)
+        {
+            let peers = context.get_region_peers() - entry.holders - NodeSet::from_node(sender);
+            let message = Message::LaneBatch {
+                header,
+                body,
+                is_for_region: false,
+            };
+            (context.outbox).multicast(entry.transmissions.record_first(peers), message);
+        }
+        Ok(())
+    }
+
+    fn insert_batch(
+        &mut self,
+        context: &mut Context,
+        store: &mut BatchStore,
+        header: LaneHeader,
+        body: &BatchBody,
+    ) {
+        let (owner, lane) = (header.owner, &mut self.lanes[usize::from(header.owner)]);
+        lane.record_header(store, &header);
+        lane.insert_batch(context, store, header, body);
+        self.advance_lane(context, store, owner);
+        self.may_verify = true;
+    }
+
+    /// `sender` holds the batches of `headers`, and lacks this node's report or a proposal for them.
+    pub fn handle_headers(
+        &mut self,
+        context: &mut Context,
+        store: &mut BatchStore,
+        sender: NodeIndex,
+        headers: &[LaneHeader],
+    ) -> Result<(), Misbehavior> {
+        check_format(
+            headers.len() <= repair::MAX_HEADER_COUNT,
+            "a message exceeds MAX_HEADER_COUNT",
+        )?;
+        for header in headers {
+            if !self.record_header(context, store, header)? {
+                continue;
+            }
+            self.advance_lane(context, store, header.owner);
+            self.may_verify = true;
+            let lane = &self.lanes[usize::from(header.owner)];
+            if header.position <= lane.get_base()
+                && let Some(newer) = lane.get_base_header_above(header.base)
+            {
+                (context.outbox).send(sender, Message::LaneHeaders(vec![newer.clone()]));
+            }
+            if header.position > header.base {
+                self.reporter.add_lane(header.owner);
+                self.repair.record_header(context, lane, sender, header);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn handle_report(
+        &mut self,
+        context: &Context,
+        store: &mut BatchStore,
+        sender: NodeIndex,
+        report: &LaneReport,
+    ) -> Result<(), Misbehavior> {
+        check_format(
+            report.lanes.len() == report.positions.len()
+                && (report.lanes - context.cluster.get_all_nodes()).is_empty(),
+            "a report's lanes do not match its positions or the nodes",
+        )?;
+        for (owner, position) in report.iter_positions() {
+            if self.lanes[usize::from(owner)].record_report(context, store, sender, position) {
+                self.proposable.insert(owner);
+                self.may_verify = true;
+            }
+        }
+        (self.repair).record_report(report.lanes - self.forks.keys().copied().collect());
+        Ok(())
+    }
+
+    /// Sends `peer` the verified batches of `owner` between two positions, each at most twice.
+    pub fn serve_fetch(
+        &mut self,
+        context: &mut Context,
+        store: &BatchStore,
+        peer: NodeIndex,
+        owner: NodeIndex,
+        (after, before): (u64, u64),
+    ) {
+        let Some(lane) = self.lanes.get_mut(usize::from(owner)) else {
+            return;
+        };
+        // What the peer lacks may be queued, and another copy would delay it further.
+        if context.congested_peers.contains(peer) {
+            return;
+        }
+        if let Some(header) = lane.get_base_header_above(after) {
+            (context.outbox).send(peer, Message::LaneHeaders(vec![header.clone()]));
+        }
+        let first = after.max(lane.get_base()).saturating_add(1);
+        for position in first..before.min(lane.get_verified_position() + 1) {
+            if let Some(entry) = lane.get_entry_mut(position)
+                && entry.transmissions.try_record_fetch(peer)
+                && let Some(body) = store.get_body(&entry.header.batch_id)
+            {
+                let message = Message::LaneBatch {
+                    header: entry.header.clone(),
+                    body: body.clone(),
+                    is_for_region: true,
+                };
+                context.outbox.send(peer, message);
+            }
+        }
+    }
+
+    /// Returns the next body to verify, from the lane that has had the least. While the cluster lags,
+    /// each lane gets only a guaranteed share, so that the nodes first finish what a quorum holds.
+    pub fn take_unverified(&mut self, store: &mut BatchStore) -> Option<BatchBody> {
+        if !self.may_verify {
+            return None;
+        }
+        let max_bytes = match self.is_lagging {
+            true => GUARANTEED_LANE_BYTES / self.lanes.len(),
+            false => usize::MAX,
+        };
+        let mut id = None;
+        let popped = self.schedule.pop_item_if(|owner| {
+            id = self.lanes[usize::from(owner)].find_unverified(store, max_bytes);
+            id.is_some()
+        });
+        self.may_verify = popped.is_some();
+        let (owner, body) = (popped?.0, store.start_verification(&id?)?);
+        self.schedule.push_item(owner, 0, 0, ());
+        (self.schedule).charge_flow(owner, body.get_byte_count() as u64);
+        Some(body)
+    }
+
+    fn advance_lane(&mut self, context: &mut Context, store: &mut BatchStore, owner: NodeIndex) {
+        if self.lanes[usize::from(owner)].advance_verified(context, store) {
+            self.reporter.add_lane(owner);
+            self.proposable.insert(owner);
+        }
+    }
+
+    /// Records that `store` has verified more batches.
+    pub fn advance_lanes(&mut self, context: &mut Context, store: &mut BatchStore) {
+        for owner in context.cluster.get_all_nodes().iter() {
+            self.advance_lane(context, store, owner);
+        }
+    }
+
+    /// Returns the verified batches that a quorum has reported, each once in a term.
+    pub fn take_reported(&mut self, context: &Context, store: &BatchStore) -> Vec<Batch> {
+        let mut batches = Vec::new();
+        for owner in std::mem::take(&mut self.proposable).iter() {
+            self.lanes[usize::from(owner)].take_reported(store, context.get_term(), &mut batches);
+        }
+        batches
+    }
+
+    fn update_stages(&mut self, get_stage: impl Fn(&LaneHeader, Stage) -> Stage) {
+        let mut heights = Vec::new();
+        for lane in &mut self.lanes {
+            lane.update_stages(|entry| {
+                let stage = get_stage(&entry.header, entry.stage);
+                if let Stage::Proposed(height) = stage {
+                    heights.push(height);
+                }
+                stage
+            });
+        }
+        self.awaited_height = heights.into_iter().min();
+    }
+
+    /// Records that the chain's new tip, at `height`, holds `batches`.
+    pub fn record_proposal(&mut self, batches: &[Batch], height: Height) {
+        let ids: HashSet<_> = batches.iter().map(Batch::get_id).collect();
+        self.update_stages(|header, stage| match stage {
+            Stage::Unproposed if ids.contains(&header.batch_id) => Stage::Proposed(height),
+            stage => stage,
+        });
+    }
+
+    /// Records that the chain has dropped its entries. A catch-up may have decided any batch.
+    pub fn forget_proposals(&mut self) {
+        self.lanes.iter_mut().for_each(Lane::expedite_lookup);
+        self.update_stages(|_, stage| match stage {
+            Stage::Proposed(_) => Stage::Unproposed,
+            stage => stage,
+        });
+    }
+
+    pub fn record_adoption(&mut self, decided_height: Height) {
+        self.may_verify = true;
+        self.update_stages(|_, stage| match stage {
+            Stage::Proposed(height) if height <= decided_height => Stage::Settled,
+            stage => stage,
+        });
+    }
+
+    /// `is_settled` says that the proposer does not owe a request.
+    pub fn poll(
+        &mut self,
+        context: &mut Context,
+        store: &mut BatchStore,
+        links: &Links,
+        is_settled: impl Fn(&Request) -> bool,
+    ) {
+        let has_quorum = links.has_quorum();
+        let mut oldest_reported_at = None;
+        for (owner, lane) in (0..).zip(&mut self.lanes) {
+            // The requests have been refused, and must not be decided long afterward, at a heal.
+            if !has_quorum
+                && (lane.iter_unsettled().next())
+                    .is_some_and(|entry| context.now >= entry.received_at + REQUEST_LIFETIME)
+            {
+                match owner == context.node {
+                    true => lane.raise_base(store, lane.get_highest_position()),
+                    false => lane.remove_entries(store),
+                }
+            }
+            lane.look_up_requests(context, store, &is_settled);
+            let reported_at = lane
+                .iter_unsettled()
+                .next()
+                .and_then(|entry| entry.reported_at);
+            oldest_reported_at = [oldest_reported_at, reported_at]
+                .into_iter()
+                .flatten()
+                .min();
+        }
+        self.is_lagging =
+            oldest_reported_at.is_some_and(|time| context.has_expired(time, LAG_TIMEOUT));
+        if self.is_lagging {
+            self.reporter.repeat_stale_report(context);
+        }
+        self.may_verify = true;
+        self.advance_lanes(context, store);
+        self.repair.poll(context, &self.lanes, links);
+    }
+
+    /// Returns when [`Self::send_reports`] has one.
+    pub fn get_deadline(&self) -> Option<Duration> {
+        self.reporter.get_deadline()
+    }
+
+    pub fn send_reports(&mut self, context: &mut Context) {
+        self.reporter.send_reports(context, &self.lanes);
+    }
+}

@@ -1,0 +1,129 @@
+//! Congestion windows that follow acknowledgments.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::context::Context;
+use crate::tuning::WINDOW_RECOVERY_INTERVAL;
+
+/// The sum of the byte counts that were added within a scaled `timeout`.
+pub(super) struct RecentSum {
+    timeout: Duration,
+    samples: VecDeque<(Duration, usize)>,
+    byte_count: usize,
+}
+
+impl RecentSum {
+    pub fn new(timeout: Duration) -> Self {
+        Self {
+            timeout,
+            samples: VecDeque::new(),
+            byte_count: 0,
+        }
+    }
+
+    pub fn add_bytes(&mut self, byte_count: usize, now: Duration) {
+        self.samples.push_back((now, byte_count));
+        self.byte_count += byte_count;
+    }
+
+    pub fn remove_expired(&mut self, context: &Context) {
+        while let Some((_, byte_count)) =
+            (self.samples).pop_front_if(|(time, _)| context.has_expired(*time, self.timeout))
+        {
+            self.byte_count -= byte_count;
+        }
+    }
+
+    pub fn get_byte_count(&self) -> usize {
+        self.byte_count
+    }
+}
+
+/// Holds the bytes that were acknowledged within a target delay. By Little's law, a full window grows
+/// while acknowledgments take less than that time, and shrinks while they take more.
+///
+/// A minimum lets a burst through. It vanishes after a late acknowledgment, and returns slowly.
+pub(super) struct Window {
+    acknowledged: RecentSum,
+    min_bytes: usize,
+    late_at: Option<Duration>,
+    /// The fraction of the minimum that has returned.
+    recovery: f64,
+}
+
+impl Window {
+    pub fn new(target_timeout: Duration, min_bytes: usize) -> Self {
+        Self {
+            acknowledged: RecentSum::new(target_timeout),
+            min_bytes,
+            late_at: None,
+            recovery: 1.0,
+        }
+    }
+
+    /// Never zero, so one item of any size always fits.
+    pub fn get_byte_count(&self) -> usize {
+        let min_bytes = (self.min_bytes as f64 * self.recovery) as usize;
+        self.acknowledged.get_byte_count().max(min_bytes).max(1)
+    }
+
+    pub fn get_recovery(&self) -> f64 {
+        self.recovery
+    }
+
+    pub fn record_acknowledgment(&mut self, byte_count: usize, now: Duration) {
+        self.acknowledged.add_bytes(byte_count, now);
+    }
+
+    pub fn record_late_acknowledgment(&mut self, now: Duration) {
+        (self.late_at, self.recovery) = (Some(now), 0.0);
+    }
+
+    /// For a delay that no load has caused.
+    pub fn forget_late_acknowledgment(&mut self) {
+        (self.late_at, self.recovery) = (None, 1.0);
+    }
+
+    pub fn update_limits(&mut self, context: &Context, min_bytes: usize) {
+        self.acknowledged.remove_expired(context);
+        self.min_bytes = min_bytes;
+        if let Some(time) = self.late_at {
+            let fraction = (context.now - time).div_duration_f64(WINDOW_RECOVERY_INTERVAL);
+            self.recovery = fraction.min(1.0).powi(2);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_requests::build_context;
+
+    #[test]
+    fn follow_acknowledgments_and_restore_minimum_after_late_one() {
+        let mut context = build_context(0);
+        let mut window = Window::new(Duration::from_millis(500), 1000);
+        for (time, acknowledged_bytes, is_late, expected_bytes) in [
+            (Duration::ZERO, 600, false, 1000),
+            (Duration::from_millis(400), 600, false, 1200),
+            (Duration::from_millis(500), 0, true, 600),
+            (
+                Duration::from_millis(500) + WINDOW_RECOVERY_INTERVAL / 2,
+                0,
+                false,
+                250,
+            ),
+            (Duration::from_secs(60), 0, false, 1000),
+            (Duration::from_secs(61), 0, true, 1),
+        ] {
+            context.now = time;
+            window.record_acknowledgment(acknowledged_bytes, time);
+            if is_late {
+                window.record_late_acknowledgment(time);
+            }
+            window.update_limits(&context, 1000);
+            assert_eq!(window.get_byte_count(), expected_bytes, "time {time:?}");
+        }
+    }
+}

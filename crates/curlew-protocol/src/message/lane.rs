@@ -1,0 +1,91 @@
+//! The messages of lanes: an owner's signed header, and a node's report of what it holds.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use curlew_types::{Cluster, Domain, NodeIndex, NodeSet, Signature, Signer, encode_borsh};
+
+use super::BatchId;
+
+/// Upper bound on the positions between a lane's base and its last batch.
+pub const MAX_LANE_LENGTH: u64 = 256;
+
+/// Assigns a batch to a position in the lane of `owner`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LaneHeader {
+    pub owner: NodeIndex,
+    pub position: u64,
+    /// The owner no longer asks for the positions up to this one. A false claim harms only its own lane.
+    pub base: u64,
+    pub batch_id: BatchId,
+    pub signature: Signature,
+}
+
+impl LaneHeader {
+    pub fn sign(
+        cluster: &Cluster,
+        owner: NodeIndex,
+        position: u64,
+        base: u64,
+        batch_id: BatchId,
+        signer: &dyn Signer,
+    ) -> Self {
+        let mut header = Self {
+            owner,
+            position,
+            base,
+            batch_id,
+            signature: Signature([0; 64]),
+        };
+        header.signature = signer.sign_message(Domain::Lane, &header.encode_signed_bytes(cluster));
+        header
+    }
+
+    /// Returns whether a node of `cluster` has signed the header, and its positions are in range.
+    pub(crate) fn is_valid(&self, cluster: &Cluster) -> bool {
+        self.position < u64::MAX - MAX_LANE_LENGTH
+            && (self.position.checked_sub(self.base)).is_some_and(|count| count <= MAX_LANE_LENGTH)
+            && cluster.get_all_nodes().contains(self.owner)
+            && (cluster.get_verifier()).verify_message(
+                self.owner,
+                Domain::Lane,
+                &self.encode_signed_bytes(cluster),
+                &self.signature,
+            )
+    }
+
+    /// Returns whether the two headers assign different batches to one position.
+    pub(crate) fn conflicts_with(&self, other: &Self) -> bool {
+        (self.owner, self.position) == (other.owner, other.position)
+            && self.batch_id != other.batch_id
+    }
+
+    fn encode_signed_bytes(&self, cluster: &Cluster) -> Vec<u8> {
+        let fields = (self.owner, self.position, self.base, self.batch_id);
+        encode_borsh(&(cluster.get_hash(), fields))
+    }
+}
+
+/// The position up to which the sender has verified each of some lanes.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct LaneReport {
+    pub lanes: NodeSet,
+    /// The low bits of each position, in the order of `lanes`. All nodes send these to all nodes.
+    pub positions: Vec<u16>,
+}
+
+impl LaneReport {
+    pub fn iter_positions(&self) -> impl Iterator<Item = (NodeIndex, u16)> {
+        self.lanes.iter().zip(self.positions.iter().copied())
+    }
+}
+
+impl FromIterator<(NodeIndex, u64)> for LaneReport {
+    /// The owners must ascend.
+    fn from_iter<I: IntoIterator<Item = (NodeIndex, u64)>>(positions: I) -> Self {
+        let mut report = Self::default();
+        for (owner, position) in positions {
+            report.lanes.insert(owner);
+            report.positions.push(position as u16);
+        }
+        report
+    }
+}

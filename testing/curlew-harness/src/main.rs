@@ -25,6 +25,8 @@ enum Command {
     Simulate(curlew_simulator::SimulateArguments),
     /// Simulate an open-loop load on nodes with limited cores and links, under a named fault.
     SimulateLoad(curlew_simulator::LoadOptions),
+    /// Simulate the peak load on 120 nodes under overload, crashes and attacks, and print one line for each.
+    SimulateTable(curlew_simulator::TableOptions),
     /// Check the safety rules exhaustively on a small cluster.
     ModelCheck(curlew_model::ModelCheckOptions),
     /// Run some of the lightweight subscribers of `replay`.
@@ -55,6 +57,7 @@ fn main() -> anyhow::Result<()> {
         Command::SimulateLoad(options) => {
             curlew_simulator::run_load(options).map(|report| println!("{report}"))
         }
+        Command::SimulateTable(options) => curlew_simulator::run_table(options),
         Command::ModelCheck(options) => curlew_model::run_model_check(&options),
         Command::Subscribers(options) => replay::run_subscribers(&options),
         Command::FaultyNode { config } => faulty_node::run_faulty_node(config),

@@ -22,6 +22,14 @@ pub(super) enum ApiOutput {
     },
 }
 
+/// A request that a node has admitted, and not refused as `overloaded`.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct AdmittedRequest {
+    pub admitted_at: Duration,
+    /// `Duration::MAX` without a receipt.
+    pub latency: Duration,
+}
+
 impl Simulator {
     pub(super) fn send_calls(&mut self, ingress: ProcessIndex, requests: Vec<Request>) {
         self.send_messages(ingress, requests.len(), requests);
@@ -101,7 +109,7 @@ impl Simulator {
                 && (running
                     .admission
                     .try_admit(operator_id, request.get_cost(), now))
-                .map(|permit| running.permits.insert(id, permit))
+                .map(|permit| running.permits.insert(id, (permit, now)))
                 .is_none()
         };
         let excess_ids = (requests.extract_if(.., is_excess))
@@ -121,8 +129,9 @@ impl Simulator {
         mut result: Result<View, Refusal>,
     ) -> Result<()> {
         let (now, is_honest) = (self.now, self.get_honest_nodes().contains(process));
+        let is_shed = matches!(result, Err(Refusal::Overloaded(_)));
         // A node without a new view cannot tell overload from the loss of its quorum.
-        if matches!(result, Err(Refusal::Overloaded(_)))
+        if is_shed
             && (self.get_running(process))
                 .is_some_and(|running| now > running.published_at + PROGRESS_TIMEOUT)
         {
@@ -133,11 +142,18 @@ impl Simulator {
         let mut responses = Vec::new();
         for request_id in request_ids {
             if let Some(running) = self.get_running(process)
-                && let Some(permit) = running.permits.remove(&request_id)
+                && let Some((permit, admitted_at)) = running.permits.remove(&request_id)
             {
                 match result {
                     Ok(_) => running.admission.complete(permit, now),
                     Err(_) => running.admission.cancel(permit),
+                }
+                if self.responses.is_some() && !is_shed {
+                    let latency = result.as_ref().map_or(Duration::MAX, |_| now - admitted_at);
+                    self.admitted_requests.push(AdmittedRequest {
+                        admitted_at,
+                        latency,
+                    });
                 }
             }
             let result = result.clone();

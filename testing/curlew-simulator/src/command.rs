@@ -26,7 +26,7 @@ pub struct SimulateArguments {
     max_failure_count: NonZeroUsize,
 }
 
-fn parse_seeds(text: &str) -> Result<Range<u64>> {
+pub(crate) fn parse_seeds(text: &str) -> Result<Range<u64>> {
     let seeds = match text.split_once("..") {
         Some((start, end)) => start.parse()?..end.parse()?,
         None => {
@@ -42,6 +42,14 @@ fn parse_seeds(text: &str) -> Result<Range<u64>> {
         "the range is empty, expected A..B with A < B"
     );
     Ok(seeds)
+}
+
+pub(crate) fn run_on_threads(thread_count: NonZeroUsize, work: impl Fn() + Sync) {
+    thread::scope(|scope| {
+        for _ in 0..thread_count.get() {
+            scope.spawn(&work);
+        }
+    });
 }
 
 #[derive(Default)]
@@ -85,11 +93,7 @@ pub fn run_simulate(arguments: SimulateArguments) -> Result<()> {
             }
         }
     };
-    thread::scope(|scope| {
-        for _ in 0..thread_count.get() {
-            scope.spawn(run_seeds);
-        }
-    });
+    run_on_threads(thread_count, run_seeds);
     let Summary {
         passed_count,
         mut failed_seeds,

@@ -230,7 +230,9 @@ impl Simulator {
                     priority,
                     bytes,
                 } => {
-                    bytes.hash(&mut self.event_hasher);
+                    if !self.config.has_large_tables {
+                        bytes.hash(&mut self.event_hasher);
+                    }
                     let cost = costs::compute_transport_cost(bytes.len()) * to.len() as u32;
                     let task = Task::SendMessage(to, priority, bytes);
                     self.run_after_work(index, Pool::Mesh, cost, task)?;
@@ -318,6 +320,7 @@ impl Simulator {
     }
 
     fn commit_syncing_records(&mut self, index: ProcessIndex) -> Result<()> {
+        let discards_log = self.config.discards_log;
         let Some(running) = self
             .get_running(index)
             .filter(|running| running.syncing_count > 0)
@@ -328,6 +331,11 @@ impl Simulator {
             .unsynced_records
             .drain(..std::mem::take(&mut running.syncing_count))
             .collect();
+        if discards_log {
+            running.discarded_count += records.len() as u64;
+            let record_count = running.discarded_count;
+            return self.deliver_event(index, Event::Synced { record_count });
+        }
         let record_count = match running.storage.commit_records(&records) {
             Ok(record_count) => record_count,
             Err(error) => return self.handle_storage_error(index, error),

@@ -20,7 +20,7 @@ use curlew_types::{Height, NodeIndex, NodeSet, Request, RequestId, SealReply, Vi
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::api::{ApiOutput, StreamId};
+use super::api::{AdmittedRequest, ApiOutput, StreamId};
 use super::driver::EventOutput;
 use super::network::Network;
 use super::oracle::Oracle;
@@ -45,6 +45,8 @@ pub struct Config {
     pub resources: Option<Resources>,
     /// Uses the production storage sizes, and only the checks that copy no table.
     pub has_large_tables: bool,
+    /// Syncs take their time, but write nothing, so no process may restart.
+    pub discards_log: bool,
     /// Faulty nodes that run twice. The twins' process indexes follow the nodes', in this order.
     pub twins: NodeSet,
     /// Faulty nodes that run another state machine.
@@ -74,7 +76,7 @@ impl Config {
 /// What a run has exercised.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Statistics {
-    /// A hash of every event's time and process, and of every message's bytes.
+    /// A hash of every event's time and process, and without large tables of every message's bytes.
     pub event_hash: u64,
     pub counts: BTreeMap<&'static str, u64>,
 }
@@ -128,6 +130,8 @@ pub struct Simulator {
     pub(super) awaited_reply: Option<(ProcessIndex, RequestId)>,
     /// `None` unless a load collects them.
     pub(super) responses: Option<Vec<ApiOutput>>,
+    /// The requests that honest nodes have admitted and answered while `responses` are collected.
+    pub(super) admitted_requests: Vec<AdmittedRequest>,
     /// Each node's latest seal reply, and the view that it had decided then.
     pub(super) seal_replies: BTreeMap<NodeIndex, (SealReply, Option<View>)>,
     pub(super) event_hasher: DefaultHasher,
@@ -185,6 +189,7 @@ impl Simulator {
             replies: HashMap::new(),
             awaited_reply: None,
             responses: None,
+            admitted_requests: Vec::new(),
             seal_replies: BTreeMap::new(),
             event_hasher: DefaultHasher::new(),
             tasks: BTreeMap::new(),

@@ -29,7 +29,10 @@ pub use engine::{Config, MachineFactory, Simulator, Statistics};
 pub use epoch_change::EpochChange;
 pub use faults::{DiskFault, Fault};
 pub use keys::{Keys, Operators};
-pub use load::{Attackers, LoadOptions, LoadReport, Scenario, TermChange, Window, run_load};
+pub use load::{
+    Attackers, LoadOptions, LoadReport, Scenario, TableOptions, TermChange, Window, run_load,
+    run_table,
+};
 pub use network::LinkQuality;
 pub use resources::{Resources, Usage};
 pub use schedule::{SeedOptions, run_seed};

@@ -2,6 +2,7 @@
 //!
 //! A short cut only delays messages. A longer one ends in `Disconnected` and loses them.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -51,6 +52,8 @@ struct Link {
 
 pub(super) struct Network {
     links: Vec<Vec<Link>>,
+    /// From one region to another: when their shared link has sent its queue.
+    pub region_busy_until: BTreeMap<[RegionIndex; 2], Duration>,
     pub quality: LinkQuality,
     pub filter: Option<MessageFilter>,
 }
@@ -79,6 +82,7 @@ impl Network {
             .collect();
         Self {
             links,
+            region_busy_until: BTreeMap::new(),
             quality: LinkQuality::default(),
             filter: None,
         }

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use curlew_node::handover::Handover;
 use curlew_node::storage::{self, SnapshotWriter, Storage, StorageOptions};
 use curlew_protocol::{
@@ -49,12 +49,15 @@ pub(super) struct Running {
     /// `None` if resources are free.
     pub queues: Option<Queues>,
     pub admission: Admission,
-    pub permits: HashMap<RequestId, AdmissionPermit>,
+    /// Each with the time of its admission.
+    pub permits: HashMap<RequestId, (AdmissionPermit, Duration)>,
     pub storage: Storage,
     pub snapshot_writer: Option<SnapshotWriter>,
     pub unsynced_records: Vec<LogRecord>,
     /// The number of leading `unsynced_records` that the sync in progress covers.
     pub syncing_count: usize,
+    /// See `Config::discards_log`.
+    pub discarded_count: u64,
     pub published: Option<View>,
     pub published_at: Duration,
     pub timer_deadline: Option<Duration>,
@@ -121,6 +124,10 @@ impl Simulator {
         if process.running.is_some() {
             return Ok(());
         }
+        ensure!(
+            process.start_count == 0 || !self.config.discards_log,
+            "process {index} restarts although discards_log is set"
+        );
         let (node, cluster) = (process.node, self.keys.cluster.clone());
         let options = self.config.build_storage_options(self.rng.random());
         let is_named = (process.boot_nonce.take())
@@ -173,6 +180,7 @@ impl Simulator {
             snapshot_writer: None,
             unsynced_records: Vec::new(),
             syncing_count: 0,
+            discarded_count: 0,
             published: None,
             published_at: Duration::ZERO,
             timer_deadline: None,

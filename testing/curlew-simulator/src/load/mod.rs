@@ -3,8 +3,10 @@
 mod client;
 mod clients;
 mod report;
+mod rewrite;
 mod scenario;
 mod streams;
+mod table;
 mod terms;
 mod timers;
 mod workload;
@@ -17,7 +19,9 @@ use curlew_types::Height;
 
 use self::report::Totals;
 pub use self::report::{LoadReport, Window};
+use self::rewrite::RewriteReport;
 pub use self::scenario::{Attackers, Scenario};
+pub use self::table::{TableOptions, run_table};
 pub use self::terms::TermChange;
 use self::terms::TermObserver;
 use self::workload::{OPERATOR_COUNT, Workload};
@@ -29,6 +33,7 @@ use super::{Config, Operators, Resources, Simulator, Usage};
 const STARTUP_DURATION: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, clap::Parser)]
+#[command(args_override_self = true)]
 pub struct LoadOptions {
     /// A fault that docs/simulator.md lists, or a behavior of faulty nodes
     pub scenario: Scenario,
@@ -42,6 +47,12 @@ pub struct LoadOptions {
     /// Updates per request
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=10_000))]
     pub batch_size: u32,
+    /// The updates of `bulk`
+    #[arg(long, default_value_t = 2_000_000)]
+    pub rewrite_count: u32,
+    /// The most updates per second that `bulk` submits
+    #[arg(long, default_value_t = 200_000, value_parser = clap::value_parser!(u32).range(1..))]
+    pub rewrite_rate: u32,
     #[command(flatten)]
     pub resources: Resources,
     #[arg(long, default_value_t = 22, value_parser = clap::value_parser!(u16).range(1..))]
@@ -49,7 +60,7 @@ pub struct LoadOptions {
     /// The start of the fault and of the second window
     #[arg(long, default_value_t = 2)]
     pub fault_at_s: u16,
-    /// The duration of the partitions, lagging-quorum, kill-all, half-cores and overload
+    /// The duration of the partitions, lagging-quorum, kill-all, half-cores, slow-links and overload
     #[arg(long, default_value_t = 5)]
     pub fault_duration_s: u16,
     #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u16).range(1..))]
@@ -73,7 +84,7 @@ pub struct LoadOptions {
 
 fn start_cluster(options: &LoadOptions) -> Result<Simulator> {
     let mut operators = Operators {
-        count: OPERATOR_COUNT,
+        count: OPERATOR_COUNT + u32::from(matches!(options.scenario, Scenario::Bulk)),
         ..Operators::default()
     };
     if let Scenario::Attack(_, Some(Behavior::ExceedRate)) = options.scenario {
@@ -84,6 +95,7 @@ fn start_cluster(options: &LoadOptions) -> Result<Simulator> {
         topology: Some(Topology::default()),
         resources: Some(options.resources),
         has_large_tables: !options.checks_safety,
+        discards_log: !options.checks_safety && !options.scenario.restarts_nodes(),
         is_traced: options.is_traced,
         ..Config::new(options.node_count.into(), options.seed)
     })?;
@@ -136,6 +148,7 @@ pub fn run_load(options: LoadOptions) -> Result<LoadReport> {
                 1
             };
             workload.start_requests(&mut simulator, options.rate * factor)?;
+            workload.start_rewrite_requests(&mut simulator)?;
         }
         workload.run_step(&mut simulator)?;
         if elapsed.subsec_millis().is_multiple_of(50) {
@@ -143,6 +156,11 @@ pub fn run_load(options: LoadOptions) -> Result<LoadReport> {
         }
     }
 
+    let rewrite_samples: Vec<_> =
+        (workload.samples.extract_if(.., |sample| sample.is_rewrite)).collect();
+    let mut admitted_requests = std::mem::take(&mut simulator.admitted_requests);
+    admitted_requests.retain(|request| request.admitted_at >= started_at);
+    (admitted_requests.iter_mut()).for_each(|request| request.admitted_at -= started_at);
     let mut bounds = vec![0];
     bounds.extend((options.fault_at_s..options.duration_s).step_by(options.window_s.into()));
     bounds.push(options.duration_s);
@@ -161,7 +179,9 @@ pub fn run_load(options: LoadOptions) -> Result<LoadReport> {
             true => fault_at + fault_duration,
             false => Duration::ZERO,
         },
+        rewrite: RewriteReport::new(&rewrite_samples),
         samples: workload.samples,
+        admitted_requests,
         term_changes: terms.changes,
         usage_duration: simulator.now - started_at,
         usages: (simulator.get_honest_nodes().iter())

@@ -8,7 +8,9 @@ use std::time::Duration;
 use curlew_types::RegionIndex;
 
 use super::clients::Clients;
+use super::rewrite::RewriteReport;
 use super::terms::TermChange;
+use crate::api::AdmittedRequest;
 use crate::{Simulator, Usage};
 
 /// The latency promise is judged in windows of this length.
@@ -23,6 +25,7 @@ pub struct Sample {
     pub latency: Option<Duration>,
     /// It has no receipt, and no quorum was reachable for a part of its time. No window counts it.
     pub is_unavailable: bool,
+    pub is_rewrite: bool,
 }
 
 /// Counts since the start of the simulation.
@@ -103,6 +106,13 @@ fn find_worst_window_p99(samples: &[Sample], period: Range<Duration>) -> Option<
         .max()
 }
 
+fn compute_receipts_per_s(samples: &[Sample], period: &Range<Duration>) -> f64 {
+    let receipt_times =
+        (samples.iter()).filter_map(|sample| Some(sample.started_at + sample.latency?));
+    receipt_times.filter(|time| period.contains(time)).count() as f64
+        / (period.end - period.start).as_secs_f64()
+}
+
 impl Window {
     /// `totals` has one entry for each second.
     pub(super) fn new(samples: &[Sample], totals: &[Totals], period: Range<Duration>) -> Self {
@@ -110,16 +120,13 @@ impl Window {
             .flatten()
             .collect();
         let [first, last] = [period.start, period.end].map(|time| &totals[time.as_secs() as usize]);
-        let receipt_times =
-            (samples.iter()).filter_map(|sample| Some(sample.started_at + sample.latency?));
         Self {
             request_count: latencies.len(),
             failed_count: latencies
                 .iter()
                 .filter(|time| **time == Duration::MAX)
                 .count(),
-            receipts_per_s: receipt_times.filter(|time| period.contains(time)).count() as f64
-                / (period.end - period.start).as_secs_f64(),
+            receipts_per_s: compute_receipts_per_s(samples, &period),
             p50: find_percentile(&mut latencies, 50),
             p99: find_percentile(&mut latencies, 99),
             worst_region_p99: find_worst_region_p99(samples, &period).unwrap_or_default(),
@@ -151,6 +158,9 @@ pub struct LoadReport {
     /// The latency promise applies to the requests that start from this time on.
     pub promised_from: Duration,
     pub(super) samples: Vec<Sample>,
+    pub(super) admitted_requests: Vec<AdmittedRequest>,
+    /// Its requests are in no window.
+    pub rewrite: Option<RewriteReport>,
     pub term_changes: Vec<TermChange>,
     /// Of each honest node.
     pub usages: Vec<Usage>,
@@ -163,14 +173,36 @@ impl LoadReport {
     pub fn find_window_p99(&self, start: Duration) -> Option<Duration> {
         find_worst_window_p99(&self.samples, start..self.total.period.end)
     }
+
+    /// Returns the highest p99 of any region among the requests that start in `period`.
+    pub fn find_region_p99(&self, period: Range<Duration>) -> Option<Duration> {
+        find_worst_region_p99(&self.samples, &period)
+    }
+
+    /// Returns the p99 from admission to reply of the requests that honest nodes admit in `period`,
+    /// without those that they refuse as `overloaded`.
+    pub fn find_admitted_p99(&self, period: Range<Duration>) -> Option<Duration> {
+        let mut latencies: Vec<_> = (self.admitted_requests.iter())
+            .filter(|request| period.contains(&request.admitted_at))
+            .map(|request| request.latency)
+            .collect();
+        (!latencies.is_empty()).then(|| find_percentile(&mut latencies, 99))
+    }
+
+    pub fn compute_receipts_per_s(&self, period: Range<Duration>) -> f64 {
+        compute_receipts_per_s(&self.samples, &period)
+    }
+}
+
+pub(super) fn format_ms(latency: Duration) -> String {
+    match latency {
+        Duration::MAX => "infinite".to_owned(),
+        _ => latency.as_millis().to_string(),
+    }
 }
 
 impl fmt::Display for LoadReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let format_ms = |latency: Duration| match latency {
-            Duration::MAX => "infinite".to_owned(),
-            _ => latency.as_millis().to_string(),
-        };
         writeln!(
             formatter,
             "  seconds  requests    failed  receipts/s    p50 ms    p99 ms  region p99  connections/s  hedged/s  refused/s  announced/s"
@@ -192,6 +224,13 @@ impl fmt::Display for LoadReport {
                 window.hedged_request_count / duration_s,
                 window.refusal_count / duration_s,
                 window.announced_request_count / duration_s,
+            )?;
+        }
+        if let Some(rewrite) = self.rewrite {
+            writeln!(
+                formatter,
+                "The rewrite committed {} updates in {:.1?}, and {} failed",
+                rewrite.committed_count, rewrite.duration, rewrite.failed_count
             )?;
         }
         write!(formatter, "{} term changes", self.term_changes.len())?;

@@ -40,6 +40,10 @@ pub enum Scenario {
     /// An epoch change that keeps all members.
     Epoch,
     HalfCores,
+    /// One more client rewrites `rewrite_count` prefixes.
+    Bulk,
+    /// The links between regions carry a third of the load.
+    SlowLinks,
     /// Three times the rate.
     Overload,
     /// A behavior of `None` is the mix of the basic ones.
@@ -56,6 +60,31 @@ pub enum Attackers {
     Successor,
     TwoProposers,
     ThreeProposers,
+    /// As `Successor`, with two faulty proposers in a row.
+    TwoSuccessors,
+    ThreeSuccessors,
+    /// Random nodes of all regions, but neither the proposer nor its successor.
+    Voters,
+}
+
+impl Attackers {
+    /// Returns how many proposers in a row are faulty or paused, from the current one on.
+    fn count_faulty_proposers(self) -> usize {
+        match self {
+            Self::Voters => 0,
+            Self::Proposer => 1,
+            Self::Successor | Self::TwoProposers => 2,
+            Self::ThreeProposers | Self::TwoSuccessors => 3,
+            Self::ThreeSuccessors => 4,
+        }
+    }
+
+    fn pauses_proposer(self) -> bool {
+        matches!(
+            self,
+            Self::Successor | Self::TwoSuccessors | Self::ThreeSuccessors
+        )
+    }
 }
 
 impl FromStr for Scenario {
@@ -74,6 +103,9 @@ impl FromStr for Scenario {
             ("successor-", Attackers::Successor),
             ("two-proposers-", Attackers::TwoProposers),
             ("three-proposers-", Attackers::ThreeProposers),
+            ("two-successors-", Attackers::TwoSuccessors),
+            ("three-successors-", Attackers::ThreeSuccessors),
+            ("voters-", Attackers::Voters),
         ];
         (serde_json::from_value(name.into()).ok())
             .or_else(|| prefixes.into_iter().find_map(parse_attack))
@@ -95,9 +127,13 @@ impl Scenario {
         )
     }
 
-    /// Whether clients lack a quorum, or the load exceeds the peak, while the fault is in effect.
+    /// Whether clients lack a quorum, or the load exceeds the peak or the links, while the fault is in effect.
     pub(super) fn suspends_latency_promise(self) -> bool {
-        self.removes_quorum() || matches!(self, Self::Overload)
+        self.removes_quorum() || matches!(self, Self::Overload | Self::SlowLinks)
+    }
+
+    pub(super) fn restarts_nodes(self) -> bool {
+        matches!(self, Self::EmptyDisks | Self::KillAll | Self::Epoch)
     }
 
     /// Returns whether the fault is in effect `elapsed` after its start. Those with a recovery
@@ -111,6 +147,7 @@ impl Scenario {
             | Self::LaggingQuorum
             | Self::KillAll
             | Self::HalfCores
+            | Self::SlowLinks
             | Self::Overload => elapsed < duration,
             Self::Epoch => elapsed < SEALED_DURATION,
             _ => true,
@@ -132,11 +169,17 @@ impl Scenario {
                 &*simulator.keys.get_signer(node),
             ))
         };
-        let (next_term, successor) = predict_successor(&cluster, (term, proposer), sign_vote)?;
-        let (_, second_successor) = predict_successor(&cluster, (next_term, successor), sign_vote)?;
-        let is_successor_faulty =
-            matches!(self, Self::Attack(attackers, _) if attackers != Attackers::Proposer);
-        let is_second_successor_faulty = matches!(self, Self::Attack(Attackers::ThreeProposers, _));
+        let faulty_count = match self {
+            Self::Attack(attackers, _) => attackers.count_faulty_proposers(),
+            _ => 1,
+        };
+        let mut proposers = vec![(term, proposer)];
+        for index in 0..faulty_count.max(1) {
+            proposers.push(predict_successor(&cluster, proposers[index], sign_vote)?);
+        }
+        let (faulty_proposers, honest_proposers) = proposers.split_at(faulty_count);
+        let [faulty_proposers, honest_proposers] = [faulty_proposers, honest_proposers]
+            .map(|terms| NodeSet::from_iter(terms.iter().map(|(_, node)| *node)));
         let (all_nodes, busy_nodes) = (
             cluster.get_all_nodes(),
             cluster.get_region_nodes(workload.busy_region),
@@ -147,11 +190,11 @@ impl Scenario {
         nodes.shuffle(&mut simulator.rng);
         nodes.sort_by_key(|node| {
             (
-                *node != proposer,
-                is_successor_faulty != (*node == successor),
-                !(is_second_successor_faulty && *node == second_successor),
-                !busy_nodes.contains(*node),
-                !proposer_region.contains(*node),
+                *node != proposer || faulty_count == 0,
+                !faulty_proposers.contains(*node),
+                honest_proposers.contains(*node),
+                faulty_count > 0 && !busy_nodes.contains(*node),
+                faulty_count > 0 && !proposer_region.contains(*node),
             )
         });
         let faulty_nodes: NodeSet = nodes[..derive_thresholds(nodes.len()).0]
@@ -207,13 +250,20 @@ impl Scenario {
                 all_nodes.iter().for_each(|node| simulator.send_seal(node));
                 Ok(())
             }
+            Self::Bulk => {
+                workload.start_rewrite(simulator.now);
+                Ok(())
+            }
+            Self::SlowLinks => {
+                simulator.set_region_bandwidth(Some(workload.compute_mbit_s() / 3.0));
+                Ok(())
+            }
             Self::HalfCores => {
                 scale_cores(simulator, workload, 0.5);
                 Ok(())
             }
             Self::Attack(attackers, behavior) => {
-                let paused =
-                    NodeSet::from_iter((attackers == Attackers::Successor).then_some(proposer));
+                let paused = NodeSet::from_iter(attackers.pauses_proposer().then_some(proposer));
                 let behaviors = behavior.map_or(Behavior::ALL.to_vec(), |behavior| vec![behavior]);
                 simulator.start_mixed_attack(faulty_nodes - paused, &behaviors)?;
                 simulator.apply_fault(paused, Fault::Pause)
@@ -228,6 +278,9 @@ impl Scenario {
     ) -> Result<()> {
         if matches!(self, Self::HalfCores) {
             scale_cores(simulator, workload, 2.0);
+        }
+        if matches!(self, Self::SlowLinks) {
+            simulator.set_region_bandwidth(workload.options.resources.region_mbit_s);
         }
         if matches!(self, Self::Epoch) {
             simulator.change_epoch(EpochChange {

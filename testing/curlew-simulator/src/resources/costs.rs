@@ -1,6 +1,6 @@
 //! The processor time of each operation that is visible from outside a state machine.
 //!
-//! The values were measured on AMD EPYC vCPUs without AVX-512 (`docs/simulator.md`).
+//! The values are those of release builds on vCPUs without AVX-512 IFMA (`docs/simulator.md`).
 
 use std::cell::Cell;
 use std::time::Duration;
@@ -10,13 +10,19 @@ use curlew_types::WireRequest;
 
 pub const ED25519_SIGNING: Duration = Duration::from_micros(20);
 pub const ED25519_VERIFICATION: Duration = Duration::from_micros(55);
-pub const BLS_SIGNING: Duration = Duration::from_micros(200);
-pub const BLS_VERIFICATION: Duration = Duration::from_micros(850);
-pub const BLS_ADDITION: Duration = Duration::from_nanos(600);
+pub const BLS_SIGNING: Duration = Duration::from_micros(170);
+pub const BLS_VERIFICATION: Duration = Duration::from_micros(1_130);
+pub const BLS_ADDITION: Duration = Duration::from_nanos(740);
 /// For each share of a term certificate.
 pub const BLS_INTERPOLATION: Duration = Duration::from_micros(50);
-/// For each signature of a batch after the first.
-const BATCHED_VERIFICATION: Duration = Duration::from_micros(23);
+/// Batch sizes, and the total time of each. Other sizes are interpolated, or take the last slope.
+const BATCH_VERIFICATIONS: [(u32, Duration); 5] = [
+    (1, ED25519_VERIFICATION),
+    (8, Duration::from_micros(8 * 24)),
+    (32, Duration::from_micros(32 * 21)),
+    (200, Duration::from_micros(200 * 18)),
+    (2_000, Duration::from_micros(2_000 * 11)),
+];
 /// A batch is verified on one thread per this many signatures.
 const THREAD_SIGNATURE_COUNT: u32 = 160;
 const MAX_VERIFICATION_THREAD_COUNT: u32 = 4;
@@ -28,11 +34,16 @@ const RECEIVED_BYTE: Duration = Duration::from_nanos(1);
 pub const DECODED_BYTE: Duration = Duration::from_nanos(20);
 const REQUEST_BOOKKEEPING: Duration = Duration::from_micros(4);
 const UPDATE_JOIN: Duration = Duration::from_nanos(4_500);
-/// At the sender and again at the receiver.
+/// A request of this many updates is taken to be in key order, so its paths share their hashes.
+const SORTED_UPDATE_COUNT: usize = 1_000;
+const SORTED_UPDATE_JOIN: Duration = Duration::from_nanos(600);
+/// A message's first datagram with its acknowledgment, at the sender and again at the receiver.
+const MESSAGE: Duration = Duration::from_micros(20);
+/// Each further datagram, which segmentation offload joins to the first.
 const DATAGRAM: Duration = Duration::from_micros(9);
-pub const DATAGRAM_BYTES: usize = 1_400;
+pub const DATAGRAM_BYTES: usize = 1_200;
 /// For work that finds the mesh thread idle.
-pub const WAKE_UP: Duration = Duration::from_micros(26);
+pub const WAKE_UP: Duration = Duration::from_micros(65);
 /// Accepting a connection, with its handshakes and first call, and closing it.
 pub const SERVER_CONNECTION: Duration = Duration::from_millis(1);
 pub const CLIENT_CONNECTION: Duration = Duration::from_millis(2);
@@ -86,11 +97,19 @@ pub fn charge_time(duration: Duration) {
     charge_threads(duration, 1, 0);
 }
 
+fn compute_verification_cost(count: u32) -> Duration {
+    let index = (BATCH_VERIFICATIONS.partition_point(|(size, _)| *size <= count))
+        .min(BATCH_VERIFICATIONS.len() - 1);
+    let [(low_size, low), (high_size, high)] =
+        [index - 1, index].map(|index| BATCH_VERIFICATIONS[index]);
+    low + (high - low) * (count - low_size) / (high_size - low_size)
+}
+
 pub fn charge_operator_signatures(signature_count: usize) {
     let count = signature_count as u32;
     if count > 0 {
         charge_threads(
-            ED25519_VERIFICATION + BATCHED_VERIFICATION * (count - 1),
+            compute_verification_cost(count),
             (count / THREAD_SIGNATURE_COUNT).clamp(1, MAX_VERIFICATION_THREAD_COUNT),
             count,
         );
@@ -108,7 +127,12 @@ pub fn charge_event(event: &Event) {
 /// A node logs each update that it joins.
 pub fn charge_action(action: &Action) {
     let charge_request = |request: &WireRequest| {
-        charge_time(REQUEST_BOOKKEEPING + UPDATE_JOIN * request.get_update_count() as u32)
+        let update_count = request.get_update_count();
+        let update_join = match update_count {
+            ..SORTED_UPDATE_COUNT => UPDATE_JOIN,
+            _ => SORTED_UPDATE_JOIN,
+        };
+        charge_time(REQUEST_BOOKKEEPING + update_join * update_count as u32)
     };
     if let Action::Persist(
         LogRecord::Vote { requests, .. }
@@ -135,5 +159,5 @@ pub fn compute_catch_up_cost(action: &Action) -> Option<Duration> {
 }
 
 pub fn compute_transport_cost(byte_count: usize) -> Duration {
-    DATAGRAM * byte_count.div_ceil(DATAGRAM_BYTES) as u32
+    MESSAGE + DATAGRAM * (byte_count / DATAGRAM_BYTES) as u32
 }

@@ -18,7 +18,7 @@ use self::costs::{Cost, DATAGRAM_BYTES};
 use self::hosts::MAX_HOST_BACKLOG;
 pub(super) use self::processor::Pool;
 use self::processor::Processor;
-use self::send_queue::{LinkLimits, POLL_INTERVAL, SendQueue};
+use self::send_queue::{Bottleneck, LinkLimits, POLL_INTERVAL, SendQueue};
 use super::engine::Task;
 use super::{ProcessIndex, Simulator};
 
@@ -27,6 +27,7 @@ const PROPOSER_WINDOW_BYTES: usize = 5 << 20;
 const GRANTED_WINDOW_BYTES: usize = 3 << 20;
 /// Divided by the node count, the receive window of any other peer.
 const SHARED_WINDOW_BYTES: usize = 16 << 20;
+const MAX_BOTTLENECK_BACKOFF: Duration = Duration::from_millis(8);
 const GRANT_DURATION: Duration = Duration::from_secs(5);
 /// The interval at which the driver tells the inbox who the proposer is.
 const STATUS_INTERVAL: Duration = Duration::from_millis(100);
@@ -40,6 +41,9 @@ pub struct Resources {
     /// Bandwidth of each direction between two nodes
     #[arg(long, value_name = "N", default_value_t = 1000.0, value_parser = parse_capacity)]
     pub link_mbit_s: f64,
+    /// Bandwidth that all nodes of a region share to each other region
+    #[arg(long, value_name = "N", value_parser = parse_capacity)]
+    pub region_mbit_s: Option<f64>,
     /// Processor time for receiving and answering one client request, without its signature
     #[arg(long, value_name = "N", default_value_t = 128)]
     pub call_us: u16,
@@ -93,6 +97,13 @@ impl Simulator {
     pub fn set_core_count(&mut self, core_count: f64) {
         if let Some(resources) = &mut self.config.resources {
             resources.core_count = core_count;
+        }
+    }
+
+    /// Changes [`Resources::region_mbit_s`]. Has no effect without `Config::resources`.
+    pub fn set_region_bandwidth(&mut self, mbit_s: Option<f64>) {
+        if let Some(resources) = &mut self.config.resources {
+            resources.region_mbit_s = mbit_s;
         }
     }
 
@@ -289,15 +300,30 @@ impl Simulator {
         // The messages of one poll share their datagrams, and one acknowledgment.
         let (mut byte_count, mut datagram_count) = (0, 0);
         let mut host_delay = self.charge_link(from, to, 0);
-        while let Some(queues) = self.get_queues(from) {
+        let regions = [from, to]
+            .map(|index| (self.keys.cluster).get_region(self.processes[usize::from(index)].node));
+        let region_mbit_s = resources.region_mbit_s.filter(|_| regions[0] != regions[1]);
+        while let Some(queues) = (self.processes[usize::from(from)].running.as_mut())
+            .and_then(|running| running.queues.as_mut())
+        {
             let queue = queues.send_queues.entry(to).or_default();
+            let bottleneck = region_mbit_s.map(|mbit_s| Bottleneck {
+                mbit_s,
+                busy_until: self.network.region_busy_until.entry(regions).or_default(),
+            });
             let is_congested =
                 host_delay > MAX_HOST_BACKLOG && !(1..DATAGRAM_BYTES).contains(&byte_count);
-            let message = (!is_congested).then(|| queue.pop_message(limits, now));
+            let message = (!is_congested).then(|| queue.pop_message(limits, bottleneck, now));
             let Some((priority, bytes, delay)) = message.flatten() else {
                 queue.is_poll_scheduled = !queue.is_empty();
                 if queue.is_poll_scheduled {
-                    let backoff = self.draw_delay(MAX_HOST_BACKLOG * u32::from(is_congested));
+                    // The random order of polls shares a bottleneck between its links.
+                    let max_backoff = match (is_congested, region_mbit_s) {
+                        (true, _) => MAX_HOST_BACKLOG,
+                        (false, Some(_)) => MAX_BOTTLENECK_BACKOFF,
+                        (false, None) => Duration::ZERO,
+                    };
+                    let backoff = self.draw_delay(max_backoff);
                     self.schedule_task(from, POLL_INTERVAL + backoff, Task::PollSendQueue(to));
                 }
                 return;

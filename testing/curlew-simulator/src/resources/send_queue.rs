@@ -7,6 +7,8 @@ use bytes::Bytes;
 use curlew_protocol::Priority;
 use curlew_types::DELTA;
 
+use super::costs::DATAGRAM_BYTES;
+
 /// In order of transmission, each with the backlog above which the mesh drops new messages.
 const CLASSES: [(Priority, usize); 3] = [
     (Priority::Control, 1 << 20),
@@ -21,6 +23,11 @@ const CONGESTED_BACKLOG: (Duration, usize) = (Duration::from_secs(1), 32 << 10);
 const SEND_TIMEOUT: Duration = Duration::from_secs(5);
 /// As in the mesh: except in the control class, the oldest message alone is kept this long.
 const TRANSMISSION_TIMEOUT: Duration = Duration::from_secs(120);
+/// As in the mesh: congestion control keeps a bottleneck's queue this short, down to a minimum window.
+const QUEUE_DELAY: Duration = Duration::from_millis(30);
+const MIN_WINDOW_BYTES: usize = 3 * DATAGRAM_BYTES;
+/// Of IP, UDP and QUIC, in each datagram.
+const HEADER_BYTES: usize = 60;
 /// A queue that is not empty is polled at this interval.
 pub const POLL_INTERVAL: Duration = Duration::from_millis(1);
 
@@ -30,6 +37,16 @@ pub struct LinkLimits {
     /// The most unacknowledged bytes.
     pub window_bytes: usize,
     pub round_trip: Duration,
+}
+
+/// A first-in, first-out link that all connections between two regions share.
+pub struct Bottleneck<'a> {
+    pub mbit_s: f64,
+    pub busy_until: &'a mut Duration,
+}
+
+fn compute_transmission_time(byte_count: usize, mbit_s: f64) -> Duration {
+    Duration::from_secs_f64(byte_count as f64 * 8e-6 / mbit_s)
 }
 
 #[derive(Default)]
@@ -54,6 +71,8 @@ pub struct SendQueue {
     segments: VecDeque<(Duration, usize)>,
     in_flight_bytes: usize,
     busy_until: Duration,
+    /// The last poll ended at a full bottleneck.
+    is_held_back: bool,
     pub is_poll_scheduled: bool,
 }
 
@@ -72,7 +91,7 @@ impl SendQueue {
     /// Whether the bandwidth, and not the window, delays stream messages by more than Δ.
     pub fn is_congested(&self, now: Duration) -> bool {
         let [_, stream, _] = &self.classes;
-        self.busy_until >= now && stream.is_older_than(DELTA, now)
+        (self.busy_until >= now || self.is_held_back) && stream.is_older_than(DELTA, now)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -83,6 +102,7 @@ impl SendQueue {
     pub fn pop_message(
         &mut self,
         limits: LinkLimits,
+        mut bottleneck: Option<Bottleneck>,
         now: Duration,
     ) -> Option<(Priority, Bytes, Duration)> {
         while let Some((_, size)) = self.segments.pop_front_if(|(time, _)| *time <= now) {
@@ -103,19 +123,27 @@ impl SendQueue {
         while self.busy_until < now + POLL_INTERVAL && self.in_flight_bytes < limits.window_bytes {
             let (queue, (priority, _)) = (self.classes.iter_mut().zip(CLASSES))
                 .find(|(queue, _)| !queue.messages.is_empty())?;
-            let size = SEGMENT_BYTES.min(queue.messages[0].1.len() - queue.sent_bytes);
-            self.busy_until = self.busy_until.max(now)
-                + Duration::from_secs_f64(size as f64 * 8e-6 / limits.mbit_s);
-            (self.segments).push_back((self.busy_until + limits.round_trip, size));
+            let backlog = (bottleneck.as_ref()).map(|link| link.busy_until.saturating_sub(now));
+            self.is_held_back =
+                backlog > Some(QUEUE_DELAY) && self.in_flight_bytes >= MIN_WINDOW_BYTES;
+            if self.is_held_back {
+                break;
+            }
+            let max_size = backlog.map_or(SEGMENT_BYTES, |_| DATAGRAM_BYTES);
+            let size = max_size.min(queue.messages[0].1.len() - queue.sent_bytes);
+            self.busy_until =
+                self.busy_until.max(now) + compute_transmission_time(size, limits.mbit_s);
+            let sent_at = bottleneck.as_mut().map_or(self.busy_until, |link| {
+                *link.busy_until = now.max(*link.busy_until)
+                    + compute_transmission_time(size + HEADER_BYTES, link.mbit_s);
+                self.busy_until.max(*link.busy_until)
+            });
+            (self.segments).push_back((sent_at + limits.round_trip, size));
             self.in_flight_bytes += size;
             queue.sent_bytes += size;
             if queue.sent_bytes == queue.messages[0].1.len() {
                 queue.backlog_bytes -= std::mem::take(&mut queue.sent_bytes);
-                return Some((
-                    priority,
-                    queue.messages.pop_front()?.1,
-                    self.busy_until - now,
-                ));
+                return Some((priority, queue.messages.pop_front()?.1, sent_at - now));
             }
         }
         None
@@ -139,7 +167,7 @@ mod tests {
             if now == Duration::from_millis(10) {
                 queue.push_message(Priority::Control, &Bytes::from_static(b"vote"), now);
             }
-            while let Some((priority, _, delay)) = queue.pop_message(limits, now) {
+            while let Some((priority, _, delay)) = queue.pop_message(limits, None, now) {
                 sent.push((priority, (now + delay).as_millis()));
             }
         }
@@ -164,9 +192,36 @@ mod tests {
                 queue.push_message(priority, &Bytes::from_static(b"message"), Duration::ZERO);
             }
             let messages =
-                std::iter::from_fn(|| queue.pop_message(limits, Duration::from_secs(age_s)));
+                std::iter::from_fn(|| queue.pop_message(limits, None, Duration::from_secs(age_s)));
             assert_eq!(messages.count(), expected_count, "age_s {age_s}");
         }
+    }
+
+    #[test]
+    fn pass_small_message_through_bottleneck_that_another_link_fills() {
+        let limits = LinkLimits {
+            mbit_s: 1e6,
+            window_bytes: usize::MAX,
+            round_trip: Duration::from_millis(100),
+        };
+        let (mut queues, mut busy_until) = (<[SendQueue; 2]>::default(), Duration::ZERO);
+        let mut sent_at_ms = [0; 2];
+        queues[0].push_message(Priority::Stream, &vec![0; 1_200_000].into(), Duration::ZERO);
+        for now in (0..2_000).map(|index| POLL_INTERVAL * index) {
+            if now == Duration::from_millis(500) {
+                queues[1].push_message(Priority::Stream, &Bytes::from_static(b"vote"), now);
+            }
+            for (queue, time_ms) in queues.iter_mut().zip(&mut sent_at_ms) {
+                let bottleneck = Bottleneck {
+                    mbit_s: 10.0,
+                    busy_until: &mut busy_until,
+                };
+                if let Some((.., delay)) = queue.pop_message(limits, Some(bottleneck), now) {
+                    *time_ms = (now + delay).as_millis();
+                }
+            }
+        }
+        assert_eq!(sent_at_ms, [1_008, 530]);
     }
 
     #[test]

@@ -98,6 +98,7 @@ impl Schedule {
         }
         if rng.random_ratio(1, 8) {
             config.resources = Some(Resources {
+                region_mbit_s: None,
                 host_node_count: 1,
                 host_datagrams_per_s: 50_000.0,
                 core_count: rng.random_range(0.25..2.0),

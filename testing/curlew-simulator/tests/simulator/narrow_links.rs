@@ -21,6 +21,7 @@ fn start_narrow_cluster(node_count: usize, seed: u64) -> Result<(Simulator, Node
         resources: Some(Resources {
             core_count: 2.0,
             link_mbit_s: 2.0,
+            region_mbit_s: None,
             call_us: 128,
             host_node_count: 1,
             host_datagrams_per_s: 200_000.0,

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::ValueEnum;
-use curlew_protocol::message::{Announcement, BatchBody, Message, Nack};
+use curlew_protocol::message::{BatchBody, LaneHeader, Message, Nack};
 use curlew_protocol::{
     Action, DurableState, Event, Now, Replica, ReplicaConfig, StateMachine, Status,
 };
@@ -124,7 +124,7 @@ fn build_forger(
             }
             let request = forge_request(&keys, &config, &mut rng)
                 .expect("the forged updates are well-formed");
-            let Message::Proposal(proposal) = message else {
+            let Message::Proposal(_) = message else {
                 let submit = |request| replica.handle_event(now, Event::Submit(vec![request]));
                 return verify_request(request, &config.cluster)
                     .map(submit)
@@ -132,10 +132,7 @@ fn build_forger(
             };
             let batch = BatchBody::encode([&request]);
             let message = match rng.random_range(0..5) {
-                0 => Message::Forward {
-                    term_certificate: proposal.term_certificate,
-                    batch,
-                },
+                0 => Message::Forward(batch),
                 1 => Message::Nack(Box::new(Nack {
                     certificate: None,
                     batch_ids: vec![batch.get_id()],
@@ -143,16 +140,17 @@ fn build_forger(
                 })),
                 2 => Message::BootRequests(vec![request]),
                 3 => Message::Batches(vec![batch]),
-                _ => Message::Announcement {
-                    announcement: Announcement::sign(
+                _ => Message::LaneBatch {
+                    header: LaneHeader::sign(
                         &config.cluster,
                         config.node,
-                        proposal.term_certificate.term,
                         now.unix_us,
-                        &batch,
+                        now.unix_us.saturating_sub(1),
+                        batch.get_id(),
                         &*config.signer,
                     ),
-                    batch,
+                    body: batch,
+                    is_for_region: true,
                 },
             };
             vec![build_send(config.cluster.get_all_nodes(), &message)]

@@ -95,7 +95,10 @@ impl Simulator {
             Task::Verify(job) => {
                 let (output, cost) = costs::measure_cost(|| {
                     costs::charge_time(costs::DECODED_BYTE * job.get_byte_count() as u32);
-                    job.run()
+                    match &mut self.shared_batches {
+                        Some(batches) => batches.run_job(job, self.now),
+                        None => job.run(),
+                    }
                 });
                 let task = Task::Deliver(Box::new(Event::Verified(output)));
                 self.run_after_work(index, Pool::Verification, cost, task)?;

@@ -25,6 +25,7 @@ use super::driver::EventOutput;
 use super::network::Network;
 use super::oracle::Oracle;
 use super::process::{Process, Running};
+use super::shared_batches::SharedBatches;
 use super::{Keys, Operators, ProcessIndex, Resources, SimulatedDisk};
 
 /// Builds the state machine of a faulty node at each start, usually a wrapper around `Replica::new`.
@@ -47,6 +48,8 @@ pub struct Config {
     pub has_large_tables: bool,
     /// Syncs take their time, but write nothing, so no process may restart.
     pub discards_log: bool,
+    /// Decodes each batch once for all nodes. A request in two batches then costs two verifications.
+    pub shares_batches: bool,
     /// Faulty nodes that run twice. The twins' process indexes follow the nodes', in this order.
     pub twins: NodeSet,
     /// Faulty nodes that run another state machine.
@@ -134,6 +137,7 @@ pub struct Simulator {
     pub(super) admitted_requests: Vec<AdmittedRequest>,
     /// Each node's latest seal reply, and the view that it had decided then.
     pub(super) seal_replies: BTreeMap<NodeIndex, (SealReply, Option<View>)>,
+    pub(super) shared_batches: Option<SharedBatches>,
     pub(super) event_hasher: DefaultHasher,
     /// By due time and task number: the process, its `start_count`, and the task.
     tasks: BTreeMap<(Duration, u64), (ProcessIndex, u64, Task)>,
@@ -180,6 +184,7 @@ impl Simulator {
             .collect();
         let mut simulator = Self {
             network: Network::new(&regions, &config, &mut rng),
+            shared_batches: config.shares_batches.then(SharedBatches::default),
             config,
             keys,
             rng,

@@ -21,6 +21,7 @@ mod process;
 mod resources;
 mod schedule;
 mod sealing;
+mod shared_batches;
 
 pub use clients::{build_prefix, build_update};
 pub use command::{SimulateArguments, run_simulate};

@@ -162,9 +162,43 @@ pub struct VerificationOutput {
     results: Vec<BatchResult>,
 }
 
+impl VerificationOutput {
+    pub fn iter_batches(&self) -> impl Iterator<Item = &Batch> {
+        self.results.iter().flat_map(|(.., result)| result)
+    }
+}
+
 impl VerificationJob {
     pub fn get_byte_count(&self) -> usize {
         (self.inputs.iter().map(|(_, body)| body.get_byte_count())).sum()
+    }
+
+    /// Like [`Self::run`], for a process that holds several nodes. It takes a batch from `find_verified`
+    /// wherever the job would keep all its requests, and also returns the number of those requests.
+    pub fn run_with(
+        mut self,
+        find_verified: impl Fn(&BatchId) -> Option<Batch>,
+    ) -> (VerificationOutput, usize) {
+        let (byte_count, mut found, mut request_count) = (self.get_byte_count(), Vec::new(), 0);
+        for (origin, body) in std::mem::take(&mut self.inputs) {
+            let is_complete = |batch: &Batch| {
+                let requests = batch.get_requests().iter().map(|request| &**request);
+                matches!(self.may_be_redundant(&origin, requests), Ok(false))
+            };
+            match find_verified(&body.get_id()).filter(is_complete) {
+                Some(batch) => {
+                    request_count += batch.get_requests().len();
+                    found.push((origin, body.get_id(), Ok(batch)));
+                }
+                None => self.inputs.push((origin, body)),
+            }
+        }
+        let mut output = VerificationOutput {
+            byte_count,
+            ..self.run()
+        };
+        output.results.extend(found);
+        (output, request_count)
     }
 
     pub fn run(self) -> VerificationOutput {
@@ -209,30 +243,37 @@ impl VerificationJob {
     ) -> Result<(Vec<WireRequest>, usize), Misbehavior> {
         let mut requests = body.decode()?;
         let request_count = requests.len();
-        let is_decided = |request: &WireRequest| request.is_dominated_by(&self.decided);
-        let has_boot_request = requests
-            .iter()
-            .any(|request| request.get_boot_record().is_some());
+        if self.may_be_redundant(origin, requests.iter())? {
+            remove_redundant_requests(&mut requests, |request| {
+                request.is_dominated_by(&self.decided)
+            });
+        }
+        Ok((requests, request_count))
+    }
+
+    fn may_be_redundant<'a>(
+        &self,
+        origin: &Origin,
+        mut requests: impl ExactSizeIterator<Item = &'a WireRequest> + Clone,
+    ) -> Result<bool, Misbehavior> {
+        let has_boot_request =
+            (requests.clone()).any(|request| request.get_boot_record().is_some());
         check_format(
             !has_boot_request || matches!(origin, Origin::Proposed | Origin::Nacked(_)),
             "an ingress's batch holds a boot request",
         )?;
-        let may_be_redundant = match origin {
+        Ok(match origin {
             // An honest proposer has dropped the decided requests. A random sample finds padding,
             // and lets through no more of it on average than the batch has new requests.
             Origin::Proposed => {
                 has_boot_request
                     || requests
-                        .get(self.sample_index % request_count.max(1))
-                        .is_some_and(is_decided)
+                        .nth(self.sample_index % requests.len().max(1))
+                        .is_some_and(|request| request.is_dominated_by(&self.decided))
             }
             Origin::Forwarded(_) | Origin::Nacked(_) => true,
             Origin::Lane => false,
-        };
-        if may_be_redundant {
-            remove_redundant_requests(&mut requests, is_decided);
-        }
-        Ok((requests, request_count))
+        })
     }
 
     /// Returns all of `requests` by id. Checks the signatures of those that are not in the cache.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use curlew_protocol::message::{Announcement, BatchBody, Envelope, Message, Nack};
+use curlew_protocol::message::{BatchBody, Envelope, LaneHeader, Message, Nack};
 use curlew_protocol::{Action, Event, Now, Replica, ReplicaConfig, StateMachine, Status};
 use curlew_simulator::{Config, DiskFault, Fault, Keys, MachineFactory, Simulator, build_update};
 use curlew_types::{
@@ -94,6 +94,25 @@ impl EditingNode {
         }
     }
 
+    fn sign_lane_header(&self, header: &mut LaneHeader) {
+        let ReplicaConfig {
+            cluster,
+            node,
+            signer,
+            ..
+        } = &self.config;
+        if header.owner == *node {
+            *header = LaneHeader::sign(
+                cluster,
+                *node,
+                header.position,
+                header.base,
+                header.batch_id,
+                &**signer,
+            );
+        }
+    }
+
     fn sign_message(&self, message: &mut Message) {
         let (cluster, signer) = (&self.config.cluster, &*self.config.signer);
         let sign_term_vote =
@@ -105,18 +124,18 @@ impl EditingNode {
             Message::TermVote(vote) => sign_term_vote(vote),
             Message::Vote { vote, .. } => *vote = Vote::sign(vote.header, vote.node, signer),
             Message::BootRequests(requests) => self.sign_boot_requests(requests),
-            Message::Forward { batch, .. } => self.sign_batch(batch),
-            Message::Announcement {
-                announcement,
-                batch,
-            } => {
-                self.sign_batch(batch);
-                announcement.batch_id = batch.get_id();
-                announcement.update_signature(cluster, signer);
+            Message::Forward(batch) => self.sign_batch(batch),
+            Message::LaneBatch { header, body, .. } => {
+                self.sign_batch(body);
+                header.batch_id = body.get_id();
+                self.sign_lane_header(header);
             }
-            Message::Offer(announcements) => (announcements.iter_mut())
-                .filter(|announcement| announcement.node == self.config.node)
-                .for_each(|announcement| announcement.update_signature(cluster, signer)),
+            Message::LaneHeaders(headers) => headers
+                .iter_mut()
+                .for_each(|header| self.sign_lane_header(header)),
+            Message::LaneFork(headers) => headers
+                .iter_mut()
+                .for_each(|header| self.sign_lane_header(header)),
             Message::Nack(nack) => {
                 for (id, batch) in nack.batch_ids.iter_mut().zip(&mut nack.batches) {
                     self.sign_batch(batch);
@@ -263,9 +282,8 @@ pub fn build_message_seeds() -> Result<Vec<Vec<u8>>> {
         Keys::new(NODE_COUNTS[0].into(), 0, false)?,
         BatchBody::encode([&*request]),
     );
-    let announcements = [0, 1].map(|start_us| {
-        Announcement::sign(&keys.cluster, 0, 1, start_us, &batch, &*keys.get_signer(0))
-    });
+    let headers = [batch.get_id(), Default::default()]
+        .map(|batch_id| LaneHeader::sign(&keys.cluster, 0, 1, 0, batch_id, &*keys.get_signer(0)));
     let nack = Nack {
         certificate: None,
         batch_ids: vec![batch.get_id()],
@@ -275,7 +293,13 @@ pub fn build_message_seeds() -> Result<Vec<Vec<u8>>> {
         .into_iter()
         .chain([
             Message::Nack(Box::new(nack)),
-            Message::AnnouncementConflict(Box::new(announcements)),
+            Message::LaneHeaders(headers.to_vec()),
+            Message::LaneFork(Box::new(headers)),
+            Message::LaneFetch {
+                owner: 0,
+                after: 0,
+                before: u64::MAX,
+            },
         ])
         .map(|message| message.encode().to_vec());
     Ok(messages.lock().values().cloned().chain(unsent).collect())
@@ -351,6 +375,7 @@ fn list_requests(message: Message) -> Vec<WireRequest> {
             return Message::decode(&envelope.payload).map_or_else(|_| Vec::new(), list_requests);
         }
         Message::Batches(batches) => batches,
+        Message::LaneBatch { body, .. } => vec![body],
         Message::Proposal(proposal) => proposal.batches,
         Message::Nack(nack) => nack.batches,
         _ => Vec::new(),

@@ -6,7 +6,7 @@ use curlew_protocol::message::{BatchBody, Message};
 use curlew_types::{Adoption, Hash, Header, NodeSet, RequestId, TermVote, View};
 use rand::RngExt;
 
-use super::forgery::{forge_adoption, forge_request, sign_announcement, sign_proposal, sign_vote};
+use super::forgery::{forge_adoption, forge_request, sign_lane_header, sign_proposal, sign_vote};
 use super::{Attack, Context};
 
 /// Few heartbeats are forged: each gets the node banned, and a banned node is given no role.
@@ -48,7 +48,7 @@ impl Attack for BadSignature {
                 )
                 .share;
             }
-            Message::Forward { batch, .. } => *batch = forge_batch(context, batch),
+            Message::Forward(batch) => *batch = forge_batch(context, batch),
             Message::Batches(batches) => batches
                 .iter_mut()
                 .for_each(|batch| *batch = forge_batch(context, batch)),
@@ -58,21 +58,17 @@ impl Attack for BadSignature {
                 nack.batch_ids.push(batch.get_id());
                 nack.batches.push(batch);
             }
-            Message::Announcement {
-                announcement,
-                batch,
-            } => {
-                *batch = forge_batch(context, batch);
-                *announcement = sign_announcement(
-                    context,
-                    announcement.term,
-                    announcement.slot_us.start,
-                    batch,
-                );
+            // A forwarder's body no longer matches its header. An owner signs the forged batch.
+            Message::LaneBatch { header, body, .. } => {
+                *body = forge_batch(context, body);
+                if header.owner == context.config.node {
+                    *header = sign_lane_header(context, header.position, header.base, body);
+                }
             }
-            Message::Offer(announcements) => announcements
-                .iter_mut()
-                .for_each(|announcement| announcement.slot_us.end += 1),
+            Message::LaneHeaders(headers) => {
+                headers.iter_mut().for_each(|header| header.position += 1)
+            }
+            Message::LaneFork(headers) => headers[0].base ^= 1,
             Message::Proposal(proposal) => {
                 let batch = (proposal.batches.first()).map_or_else(
                     || BatchBody::encode([&forge_request(context)]),

@@ -1,21 +1,26 @@
-//! Floods every path with an operator's fresh, valid requests. As the proposer, it leaves different
-//! pending batches at each node instead.
+//! Floods every path with an operator's fresh, valid requests, and reports batches that it lacks. As
+//! the proposer, it leaves different pending batches at each node.
 
 use std::time::Duration;
 
 use curlew_protocol::message::{Message, Nack};
 use curlew_protocol::tuning::{LAG_TIMEOUT, MAX_BATCH_BYTES, get_repair_rate};
 use curlew_protocol::{Action, Event};
-use curlew_types::{Adoption, Header, NodeIndex, NodeSet, Request, View, WireRequest};
+use curlew_types::{Adoption, NodeIndex, NodeSet, Request, View};
 
-use super::forgery::{sign_announcement, sign_fresh_batch, sign_proposal};
+use super::false_reports::advance_report;
+use super::forgery::{sign_fresh_batch, sign_proposal_on_view};
+use super::lane::{FaultyLane, build_false_report, is_own_lane_message, select_lanes};
 use super::machine::ATTACK_INTERVAL;
 use super::{Attack, Context};
+
+/// Of all faulty lanes together: 200,000 requests, as far as one batch for each position holds them.
+const LANE_BYTES_PER_S: usize = 22_000_000;
 
 #[derive(Default)]
 pub(super) struct Collude {
     view: Option<View>,
-    slot_end_us: u64,
+    lane: FaultyLane,
     /// The last term in which this node has sent its different proposals.
     split_term: u64,
     /// The last proposal with requests. Nodes vote for a different one only once those are decided.
@@ -28,15 +33,8 @@ impl Collude {
         let (view, template) = (self.view.as_ref()?, context.proposal.clone()?);
         for node in context.honest_nodes.iter() {
             let batch = sign_fresh_batch(context, MAX_BATCH_BYTES);
-            let requests = batch.decode().ok()?;
-            let table = (view.get_table())
-                .join_records(requests.iter().flat_map(WireRequest::iter_records));
-            let mut header = Header {
-                root: table.get_root(),
-                ..template.signed.header
-            };
-            header.height.sequence += 1_000 + u64::from(node);
-            let proposal = sign_proposal(context, &template, header, view.get_height(), batch);
+            let sequence = template.signed.header.height.sequence + 1_000 + u64::from(node);
+            let proposal = sign_proposal_on_view(context, &template, view, sequence, batch);
             context.count_attack("different_proposals", 1);
             context.send_message(
                 NodeSet::from_node(node),
@@ -49,10 +47,7 @@ impl Collude {
 
 impl Attack for Collude {
     fn receive_message(&mut self, context: &mut Context, from: NodeIndex, message: Message) {
-        let has_requests = matches!(
-            message,
-            Message::Forward { .. } | Message::Announcement { .. } | Message::Offer(_)
-        );
+        let has_requests = matches!(message, Message::Forward(_) | Message::LaneReport(_));
         if !(has_requests && context.is_proposer()) {
             context.deliver_message(from, &message);
         }
@@ -61,6 +56,17 @@ impl Attack for Collude {
     fn receive_requests(&mut self, context: &mut Context, requests: Vec<Request>) {
         if !context.is_proposer() {
             context.deliver_event(Event::Submit(requests));
+        }
+    }
+
+    fn send_message(&mut self, context: &mut Context, to: NodeSet, mut message: Message) {
+        if let Message::LaneReport(report) = &mut message {
+            *report = select_lanes(report, context.honest_nodes);
+            advance_report(context, report);
+        }
+        if !is_own_lane_message(context, &message) && !matches!(message, Message::LaneFetch { .. })
+        {
+            context.send_message(to, &message);
         }
     }
 
@@ -74,8 +80,7 @@ impl Attack for Collude {
             return;
         };
         let proposer = NodeSet::from_node(proposal.signed.proposer) & context.honest_nodes;
-        let term_certificate = proposal.term_certificate.clone();
-        let term = term_certificate.term;
+        let term = proposal.term_certificate.term;
         if !proposal.batch_ids.is_empty() {
             self.proposed_at = context.now;
         }
@@ -90,30 +95,22 @@ impl Attack for Collude {
             * ATTACK_INTERVAL.as_secs_f64()) as usize;
         let [batch, nacked] =
             [byte_count, 2 * byte_count].map(|size| sign_fresh_batch(context, size));
-        context.send_message(
-            proposer,
-            &Message::Forward {
-                term_certificate,
-                batch,
-            },
-        );
+        context.send_message(proposer, &Message::Forward(batch));
         let nack = Nack {
             certificate: None,
             batch_ids: vec![nacked.get_id()],
             batches: vec![nacked],
         };
         context.send_message(proposer, &Message::Nack(Box::new(nack)));
-        if context.unix_us >= self.slot_end_us {
-            let batch = sign_fresh_batch(context, 4 * byte_count);
-            let announcement = sign_announcement(context, term, context.unix_us, &batch);
-            self.slot_end_us = announcement.slot_us.end;
+        while self.lane.try_advance(context) {
+            let byte_count = FaultyLane::compute_batch_bytes(context, LANE_BYTES_PER_S);
+            let body = sign_fresh_batch(context, byte_count);
+            context.send_message(context.honest_nodes, &self.lane.build_batch(context, body));
             context.send_message(
                 context.honest_nodes,
-                &Message::Announcement {
-                    announcement,
-                    batch,
-                },
+                &Message::LaneReport(build_false_report(context)),
             );
         }
+        context.complain_about_honest_proposer();
     }
 }

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_protocol::message::{Message, Proposal};
+use curlew_protocol::tuning::COMPLAINT_INTERVAL;
 use curlew_protocol::{Action, Event, ReplicaConfig};
-use curlew_types::{Cluster, NodeIndex, NodeSet, RequestId, View};
+use curlew_types::{Cluster, Height, NodeIndex, NodeSet, RequestId, View};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -28,6 +29,10 @@ pub(super) struct Context {
     pub fresh_request_count: u64,
     /// The highest proposal since the attack started, without bodies.
     pub proposal: Option<Proposal>,
+    /// The replica's term, and its proposer.
+    pub proposer: Option<(u64, NodeIndex)>,
+    /// The term of the last complaint, and when to repeat it.
+    next_complaint: (u64, Duration),
     pub now: Duration,
     pub unix_us: u64,
     pub rng: ChaCha8Rng,
@@ -51,6 +56,8 @@ impl Context {
             operator_signer,
             fresh_request_count: 0,
             proposal: None,
+            proposer: None,
+            next_complaint: (0, Duration::ZERO),
             now: Duration::ZERO,
             unix_us: 0,
             rng: ChaCha8Rng::from_seed(config.seed),
@@ -77,11 +84,31 @@ impl Context {
     }
 
     pub fn get_proposer(&self) -> Option<NodeIndex> {
-        Some(self.proposal.as_ref()?.signed.proposer)
+        Some(self.proposer?.1)
     }
 
     pub fn is_proposer(&self) -> bool {
         self.get_proposer() == Some(self.config.node)
+    }
+
+    pub fn get_faulty_nodes(&self) -> NodeSet {
+        self.config.cluster.get_all_nodes() - self.honest_nodes
+    }
+
+    pub fn has_honest_proposer(&self) -> bool {
+        (self.proposer).is_none_or(|(_, proposer)| self.honest_nodes.contains(proposer))
+    }
+
+    /// Keeps a complaint in force while the proposer is honest.
+    pub fn complain_about_honest_proposer(&mut self) {
+        if let Some((term, _)) = self.proposer.filter(|_| self.has_honest_proposer())
+            && (term, self.now) >= self.next_complaint
+        {
+            self.next_complaint = (term, self.now + COMPLAINT_INTERVAL);
+            let height = Height::new(self.config.cluster.get_epoch(), term, u64::MAX);
+            self.count_attack("complaints", 1);
+            self.send_message(self.honest_nodes, &Message::Complaint { term, height });
+        }
     }
 
     /// Adds `count` to the report's counter `name`.

@@ -134,9 +134,10 @@ impl Attack for Equivocate {
                     .fill_with(|| Some(context.rng.random_range(0..400)));
                 context.count_attack("false_heartbeats", 1);
             }
-            Message::Complaint { .. } | Message::TermVote(_) | Message::Announcement { .. } => {
-                to -= second_side
-            }
+            Message::Complaint { .. }
+            | Message::TermVote(_)
+            | Message::LaneBatch { .. }
+            | Message::LaneReport(_) => to -= second_side,
             Message::Evidence(_) => return,
             Message::CatchUp(message) => {
                 if let catch_up::Message::Reply {

@@ -1,7 +1,6 @@
 //! The colluding operator exceeds its rate limit at all honest nodes at once, so that an honest
 //! proposer drops requests that they have admitted. The faulty nodes always complain about it.
 
-use curlew_protocol::message::Message;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -24,14 +23,7 @@ impl Attack for ExceedRate {
         if std::mem::replace(&mut self.round, round) == round {
             return;
         }
-        if let Some(proposal) = &context.proposal
-            && context.honest_nodes.contains(proposal.signed.proposer)
-        {
-            let height = proposal.signed.header.height;
-            let term = height.term;
-            context.count_attack("complaints", 1);
-            context.send_message(context.honest_nodes, &Message::Complaint { term, height });
-        }
+        context.complain_about_honest_proposer();
         // The size varies, so the operator's balance returns to zero at any age of the dropped requests.
         let update_count =
             ChaCha8Rng::seed_from_u64(round).random_range(1..=EXCEEDED_OPERATOR_RATE);

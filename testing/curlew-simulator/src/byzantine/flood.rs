@@ -1,4 +1,4 @@
-//! Sends oversized, conflicting and replayed proposals, nacks and boot records.
+//! Sends oversized, conflicting and replayed proposals, nacks, lanes and boot records.
 //!
 //! An invalid message gets its sender banned, which ends the flood. So two of three flooding nodes
 //! send only valid messages, and the third adds invalid ones. The sustained variant sends only valid
@@ -15,11 +15,13 @@ use curlew_types::{
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 
-use super::forgery::{sign_announcement, sign_boot_record, sign_proposal, sign_vote};
+use super::forgery::{sign_boot_record, sign_proposal, sign_vote};
+use super::lane::{FaultyLane, build_false_report, is_own_lane_message};
 use super::{Attack, Context};
 
 /// How many recorded requests one replayed message holds.
 const REPLAYED_REQUEST_COUNT: usize = 16;
+const REPLAYED_HEADER_COUNT: usize = 8;
 /// Each round targets the proposer, one aggregator and this many other honest nodes.
 const RANDOM_TARGET_COUNT: usize = 3;
 /// One round in this many sends a message of the maximum size.
@@ -36,7 +38,9 @@ pub(super) struct Flood {
     /// The newest proposed requests, each as a batch.
     batches: Vec<BatchBody>,
     round_count: u64,
-    slot_end_us: u64,
+    lane: FaultyLane,
+    /// The message for the lane's current position.
+    lane_batch: Option<Message>,
 }
 
 impl Flood {
@@ -169,28 +173,32 @@ impl Flood {
             ),
         ];
         if let Some(batch) = self.batches.last().cloned() {
-            // Consecutive slots, which run ahead of the clock and never conflict.
-            let start_us = self.slot_end_us.max(context.unix_us);
-            let announcement = sign_announcement(context, header.height.term, start_us, &batch);
-            self.slot_end_us = announcement.slot_us.end;
+            while self.lane.try_advance(context) {
+                self.lane_batch = Some(self.lane.build_batch(context, batch.clone()));
+            }
+            messages.push(("forwards", Message::Forward(batch)));
+        }
+        if let Some(message @ Message::LaneBatch { header, .. }) = &self.lane_batch {
+            let owner =
+                (self.round_count % context.config.cluster.get_node_count() as u64) as NodeIndex;
+            let (after, before) = (0, u64::MAX);
             messages.extend([
+                ("lane_batches", message.clone()),
                 (
-                    "forwards",
-                    Message::Forward {
-                        term_certificate: proposal.term_certificate.clone(),
-                        batch: batch.clone(),
+                    "lane_headers",
+                    Message::LaneHeaders(vec![header.clone(); REPLAYED_HEADER_COUNT]),
+                ),
+                (
+                    "lane_fetches",
+                    Message::LaneFetch {
+                        owner,
+                        after,
+                        before,
                     },
                 ),
                 (
-                    "offers",
-                    Message::Offer(vec![announcement.clone(); REPLAYED_REQUEST_COUNT]),
-                ),
-                (
-                    "announcements",
-                    Message::Announcement {
-                        announcement,
-                        batch,
-                    },
+                    "false_reports",
+                    Message::LaneReport(build_false_report(context)),
                 ),
             ]);
         }
@@ -233,7 +241,9 @@ impl Attack for Flood {
 
     fn send_message(&mut self, context: &mut Context, to: NodeSet, message: Message) {
         self.record_message(&message);
-        context.send_message(to, &message);
+        if !is_own_lane_message(context, &message) {
+            context.send_message(to, &message);
+        }
     }
 
     fn handle_timer(&mut self, context: &mut Context) {

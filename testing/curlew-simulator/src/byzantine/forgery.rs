@@ -3,7 +3,7 @@
 use std::net::Ipv4Addr;
 use std::sync::Arc;
 
-use curlew_protocol::message::{Announcement, BatchBody, Proposal};
+use curlew_protocol::message::{BatchBody, LaneHeader, Proposal};
 use curlew_protocol::tuning::MAX_BATCH_BYTES;
 use curlew_table::{BootRecord, Delta, Prefix, Route, Update};
 use curlew_types::{
@@ -76,21 +76,43 @@ pub(super) fn sign_fresh_batch(context: &mut Context, max_bytes: usize) -> Batch
     BatchBody::encode(&requests)
 }
 
-pub(super) fn sign_announcement(
+pub(super) fn sign_lane_header(
     context: &Context,
-    term: u64,
-    start_us: u64,
-    batch: &BatchBody,
-) -> Announcement {
+    position: u64,
+    base: u64,
+    body: &BatchBody,
+) -> LaneHeader {
     let config = &context.config;
-    Announcement::sign(
+    LaneHeader::sign(
         &config.cluster,
         config.node,
-        term,
-        start_us,
-        batch,
+        position,
+        base,
+        body.get_id(),
         &*config.signer,
     )
+}
+
+/// Returns a valid proposal of `view` joined with `batch`, at `sequence` in the term of `template`.
+pub(super) fn sign_proposal_on_view(
+    context: &Context,
+    template: &Proposal,
+    view: &View,
+    sequence: u64,
+    batch: BatchBody,
+) -> Proposal {
+    let requests = batch.decode().expect("the attack has encoded the batch");
+    let table =
+        (view.get_table()).join_records(requests.iter().flat_map(WireRequest::iter_records));
+    let mut header = Header {
+        root: table.get_root(),
+        ..template.signed.header
+    };
+    header.height.sequence = sequence;
+    Proposal {
+        is_for_region: false,
+        ..sign_proposal(context, template, header, view.get_height(), batch)
+    }
 }
 
 /// Returns `template` with other contents, under this node's signature.

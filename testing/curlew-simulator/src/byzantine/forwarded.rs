@@ -15,7 +15,7 @@ pub(super) struct ForwardedRequests(BTreeMap<NodeIndex, VecDeque<WireRequest>>);
 impl ForwardedRequests {
     /// Keeps the requests of `message` if it is a forward from one of `senders`.
     pub fn record_message(&mut self, senders: NodeSet, from: NodeIndex, message: &Message) {
-        if let Message::Forward { batch, .. } = message
+        if let Message::Forward(batch) = message
             && senders.contains(from)
         {
             let requests = self.0.entry(from).or_default();

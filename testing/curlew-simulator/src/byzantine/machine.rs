@@ -5,7 +5,9 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use curlew_protocol::message::Message;
-use curlew_protocol::{Action, Event, Now, Replica, ReplicaConfig, StateMachine, Status};
+use curlew_protocol::{
+    Action, Event, LogRecord, Now, Replica, ReplicaConfig, StateMachine, Status,
+};
 use curlew_table::Update;
 use curlew_types::{NodeIndex, NodeSet, WireRequest};
 use parking_lot::Mutex;
@@ -99,6 +101,7 @@ impl StateMachine for FaultyNode {
                 - attack_config.faulty_nodes
                 - NodeSet::from_node(context.config.node);
             self.next_attack_at = now.monotonic;
+            context.proposer = read_proposer(&self.replica);
             attack_config.behavior.build_attack()
         });
         (context.now, context.unix_us) = (now.monotonic, now.unix_us);
@@ -123,6 +126,9 @@ impl StateMachine for FaultyNode {
                 Step::Action(action) => actions.push(action),
                 Step::Event(event) => {
                     for action in self.replica.handle_event(now, event) {
+                        if matches!(action, Action::Persist(LogRecord::Term(_))) {
+                            context.proposer = read_proposer(&self.replica);
+                        }
                         intercept_action(&mut **attack, context, action);
                     }
                 }
@@ -145,6 +151,11 @@ impl StateMachine for FaultyNode {
     fn get_status(&self) -> Status {
         self.replica.get_status()
     }
+}
+
+fn read_proposer(replica: &Replica) -> Option<(u64, NodeIndex)> {
+    let status = replica.get_status();
+    Some((status.term, status.proposer?))
 }
 
 fn intercept_action(attack: &mut dyn Attack, context: &mut Context, action: Action) {

@@ -6,19 +6,23 @@
 mod bad_signature;
 mod collude;
 mod context;
+mod drop_batches;
+mod empty_views;
 mod equivocate;
 mod exceed_rate;
+mod false_reports;
+mod faulty_owner;
 mod flood;
 mod forgery;
 mod forwarded;
+mod lane;
 mod machine;
-mod private_announcements;
 mod private_proposals;
 mod selective;
 mod silent;
 mod slow;
 mod slow_ingress;
-mod split_announcements;
+mod split_batches;
 mod stale_read;
 mod succession;
 mod trickle;
@@ -31,6 +35,7 @@ use serde::{Deserialize, Serialize};
 
 use self::context::Context;
 pub use self::exceed_rate::EXCEEDED_OPERATOR_RATE;
+use self::faulty_owner::{Delivery, FaultyOwner};
 pub use self::machine::{AttackConfig, Control, FaultyNode, OperatorSigner};
 pub use self::succession::predict_successor;
 
@@ -48,15 +53,21 @@ pub enum Behavior {
     Slow,
     SustainedFlood,
     Oscillate,
-    SplitAnnouncements,
     Trickle,
     Collude,
     Selective,
     PrivateProposals,
-    PrivateAnnouncements,
     SlowIngress,
     AlternatingIngress,
     ExceedRate,
+    DropBatches,
+    HideBatches,
+    DripBatches,
+    ForkLanes,
+    FalseBases,
+    FalseReports,
+    EmptyViews,
+    SplitBatches,
 }
 
 impl Behavior {
@@ -82,17 +93,21 @@ impl Behavior {
             Self::Slow => Box::new(slow::Slow::new(false)),
             Self::SustainedFlood => Box::new(flood::Flood::new(true)),
             Self::Oscillate => Box::new(slow::Slow::new(true)),
-            Self::SplitAnnouncements => Box::<split_announcements::SplitAnnouncements>::default(),
             Self::Trickle => Box::<trickle::Trickle>::default(),
             Self::Collude => Box::<collude::Collude>::default(),
             Self::Selective => Box::new(selective::Selective),
             Self::PrivateProposals => Box::<private_proposals::PrivateProposals>::default(),
-            Self::PrivateAnnouncements => {
-                Box::<private_announcements::PrivateAnnouncements>::default()
-            }
             Self::SlowIngress => Box::<slow_ingress::SlowIngress>::default(),
             Self::AlternatingIngress => Box::<slow_ingress::AlternatingIngress>::default(),
             Self::ExceedRate => Box::<exceed_rate::ExceedRate>::default(),
+            Self::DropBatches => Box::<drop_batches::DropBatches>::default(),
+            Self::HideBatches => Box::new(FaultyOwner::new(Delivery::Hide)),
+            Self::DripBatches => Box::new(FaultyOwner::new(Delivery::Drip)),
+            Self::ForkLanes => Box::new(FaultyOwner::new(Delivery::Fork)),
+            Self::FalseBases => Box::new(FaultyOwner::new(Delivery::FalseBase)),
+            Self::FalseReports => Box::new(false_reports::FalseReports),
+            Self::EmptyViews => Box::new(empty_views::EmptyViews),
+            Self::SplitBatches => Box::<split_batches::SplitBatches>::default(),
         }
     }
 }
@@ -104,6 +119,10 @@ fn remove_term_change_support(message: &mut Message) -> bool {
         heartbeat.term_votes.clear();
     }
     !matches!(message, Message::Complaint { .. } | Message::TermVote(_))
+}
+
+fn is_vote(message: &Message) -> bool {
+    matches!(message, Message::Vote { .. } | Message::Partial(_))
 }
 
 /// The points at which a behavior departs from the protocol. Each default is the honest step.

@@ -1,5 +1,5 @@
 //! A [`Selective`] proposer that shows delayed nodes their requests in proposals that no other node
-//! gets, so that they neither complain nor announce them.
+//! gets, so that they wait longer before they use their lanes.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -1,5 +1,5 @@
 //! As proposer, serves just enough honest nodes that the complaints of all others cannot replace it.
-//! It proposes the others' requests only once they are announced, and just before they are overdue.
+//! It ignores the others' forwards, and proposes their lanes just before they are overdue.
 
 use std::time::Duration;
 
@@ -7,9 +7,10 @@ use curlew_protocol::message::Message;
 use curlew_protocol::tuning::OVERDUE_TIMEOUT;
 use curlew_types::{NodeIndex, NodeSet};
 
+use super::lane::select_lanes;
 use super::{Attack, Context};
 
-/// How much earlier a served node can get an announcement, plus the time from a proposal to its adoption there.
+/// How much earlier a served node can see a quorum of reports, plus the time from a proposal to its adoption there.
 const CERTIFICATION_TIME: Duration = Duration::from_millis(350);
 
 pub(super) struct Selective;
@@ -24,13 +25,17 @@ impl Attack for Selective {
     fn receive_message(&mut self, context: &mut Context, from: NodeIndex, message: Message) {
         let served_nodes = context.honest_nodes - list_delayed_nodes(context);
         match message {
-            Message::Forward { .. } if !served_nodes.contains(from) => {
+            Message::Forward(_) if !served_nodes.contains(from) => {
                 context.count_attack("ignored_forwards", 1)
             }
-            Message::Announcement { .. } | Message::Offer(_) => {
+            Message::LaneReport(report) if context.is_proposer() => {
+                let delayed_nodes = list_delayed_nodes(context);
+                let [served, delayed] = [report.lanes - delayed_nodes, delayed_nodes]
+                    .map(|owners| Message::LaneReport(select_lanes(&report, owners)));
+                context.deliver_message(from, &served);
                 context.count_attack("delayed_request_messages", 1);
                 context.delay_steps(OVERDUE_TIMEOUT - CERTIFICATION_TIME, |context| {
-                    context.deliver_message(from, &message)
+                    context.deliver_message(from, &delayed)
                 });
             }
             _ => context.deliver_message(from, &message),

@@ -1,17 +1,17 @@
 //! Does everything, as late as each timeout allows, and never helps to replace a proposer.
 //!
-//! As proposer it ignores requests until they are announced, and then holds them longer and longer
-//! until honest nodes begin to complain. So it uses whatever time they grant. The oscillating variant
-//! holds nothing while an ingress announces at once, so that it gets the ingress's timeout back.
+//! As proposer it ignores forwards, and holds the reports of lanes longer and longer until honest
+//! nodes begin to complain. So it uses whatever time they grant. The oscillating variant serves
+//! forwards in turns, so that the ingress nodes' forward windows open again.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use curlew_protocol::Action;
 use curlew_protocol::catch_up::{self, Reply};
-use curlew_protocol::message::{BatchBody, Message};
+use curlew_protocol::message::Message;
 use curlew_protocol::tuning::{
-    AGGREGATOR_TIMEOUT, COMPLAINT_INTERVAL, DELTA, LATE_TIMEOUT, OVERDUE_TIMEOUT, REQUEST_LIFETIME,
+    AGGREGATOR_TIMEOUT, COMPLAINT_INTERVAL, DECISION_TIMEOUT, OVERDUE_TIMEOUT,
 };
 use curlew_types::{Adoption, NodeIndex, NodeSet, Request, RequestId, View};
 
@@ -29,24 +29,17 @@ const RECEIPT_LATENCY: Duration = Duration::from_millis(480);
 /// The extra delay of requests grows by this much per `ATTACK_INTERVAL` while no node complains.
 const DELAY_INCREMENT: Duration = Duration::from_millis(1);
 const DELAY_DECREMENT: Duration = Duration::from_millis(2);
+/// The oscillating variant serves forwards this long, and then ignores them as long.
+const TURN_DURATION_US: u64 = 1_000_000;
 
 #[derive(Default)]
 pub(super) struct Slow {
     oscillates: bool,
     ingress: SlowIngress,
-    /// Messages with requests, each with its sender and its due time without `extra_delay`.
+    /// Reports and boot requests, each with its sender and its due time without `extra_delay`.
     held_messages: Vec<(NodeIndex, Message, Duration)>,
     extra_delay: Duration,
     complaint_times: BTreeMap<NodeIndex, Duration>,
-    /// The arrival of the first request of each recently forwarded batch.
-    forward_times: BTreeMap<RequestId, Duration>,
-    /// Until then no message is held.
-    honest_until: Duration,
-}
-
-fn list_request_ids(batch: &BatchBody) -> Vec<RequestId> {
-    let requests = batch.decode().unwrap_or_default();
-    requests.iter().map(|request| request.get_id()).collect()
 }
 
 impl Slow {
@@ -63,26 +56,8 @@ impl Slow {
             .retain(|_, time| context.now < *time + COMPLAINT_INTERVAL);
         if !self.complaint_times.is_empty() {
             self.extra_delay = self.extra_delay.saturating_sub(DELAY_DECREMENT);
-        } else if context.is_proposer()
-            && context.now >= self.honest_until
-            && !self.held_messages.is_empty()
-        {
+        } else if context.is_proposer() && !self.held_messages.is_empty() {
             self.extra_delay += DELAY_INCREMENT;
-        }
-    }
-
-    fn detect_immediate_announcement(&mut self, now: Duration, message: &Message) {
-        match message {
-            Message::Forward { batch, .. } => {
-                (self.forward_times).extend(list_request_ids(batch).first().map(|id| (*id, now)))
-            }
-            Message::Announcement { batch, .. }
-                if (list_request_ids(batch).iter())
-                    .any(|id| self.forward_times.contains_key(id)) =>
-            {
-                self.honest_until = now + LATE_TIMEOUT
-            }
-            _ => {}
         }
     }
 }
@@ -92,14 +67,15 @@ impl Attack for Slow {
         if matches!(message, Message::Complaint { .. }) {
             self.complaint_times.insert(from, context.now);
         }
-        if self.oscillates {
-            self.detect_immediate_announcement(context.now, &message);
-        }
+        let is_serving = self.oscillates && (context.unix_us / TURN_DURATION_US).is_multiple_of(2);
         let delay = match &message {
-            Message::Forward { .. } => REQUEST_LIFETIME,
-            Message::Announcement { .. } | Message::Offer(_) | Message::BootRequests(_) => {
-                OVERDUE_TIMEOUT - CERTIFICATION_TIME - DELTA
+            Message::Forward(_) if !is_serving => {
+                return context.count_attack("ignored_forwards", 1);
             }
+            Message::LaneReport(_) if context.is_proposer() => {
+                DECISION_TIMEOUT - CERTIFICATION_TIME
+            }
+            Message::BootRequests(_) => OVERDUE_TIMEOUT - 2 * CERTIFICATION_TIME,
             _ => return context.deliver_message(from, &message),
         };
         context.count_attack("delayed_request_messages", 1);
@@ -152,14 +128,8 @@ impl Attack for Slow {
 
     fn handle_timer(&mut self, context: &mut Context) {
         self.ingress.handle_timer(context);
-        self.forward_times
-            .retain(|_, time| context.now < *time + LATE_TIMEOUT / 2);
         self.adjust_extra_delay(context);
-        let due_time = if context.now < self.honest_until {
-            Duration::MAX
-        } else {
-            context.now.saturating_sub(self.extra_delay)
-        };
+        let due_time = context.now.saturating_sub(self.extra_delay);
         for (from, message, _) in self
             .held_messages
             .extract_if(.., |(.., time)| *time <= due_time)

@@ -31,24 +31,19 @@ fn forward_uncensored(context: &mut Context, from: NodeIndex, batch: &BatchBody)
         .extract_if(.., |request| is_censored(request))
         .count();
     context.count_attack("censored_requests", censored_count);
-    if let Some(proposal) = context.proposal.as_ref().filter(|_| !requests.is_empty()) {
-        let message = Message::Forward {
-            term_certificate: proposal.term_certificate.clone(),
-            batch: BatchBody::encode(&requests),
-        };
-        context.deliver_message(from, &message);
+    if !requests.is_empty() {
+        context.deliver_message(from, &Message::Forward(BatchBody::encode(&requests)));
     }
 }
 
 impl Attack for Withhold {
     fn receive_message(&mut self, context: &mut Context, from: NodeIndex, mut message: Message) {
         match &mut message {
-            Message::Forward { batch, .. } | Message::Announcement { batch, .. }
+            Message::Forward(batch) | Message::LaneBatch { body: batch, .. }
                 if has_censored_request(batch) =>
             {
                 return forward_uncensored(context, from, batch);
             }
-            Message::Offer(_) => return,
             Message::BootRequests(requests) => requests.retain(|request| !is_censored(request)),
             Message::Nack(nack) => nack.batches.retain(|batch| !has_censored_request(batch)),
             Message::Batches(batches) if context.is_proposer() => {
@@ -79,7 +74,7 @@ impl Attack for Withhold {
                 heartbeat.term_votes.clear();
                 NodeSet::default()
             }
-            Message::KeepAlive { .. } | Message::Forward { .. } => NodeSet::default(),
+            Message::KeepAlive { .. } | Message::Forward(_) => NodeSet::default(),
             Message::CatchUp(message) => {
                 if let catch_up::Message::Reply { reply, .. } = &mut **message {
                     *reply = Reply::Pending;

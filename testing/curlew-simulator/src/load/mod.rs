@@ -32,6 +32,9 @@ use super::{Config, Operators, Resources, Simulator, Usage};
 /// Allows for the cold start, and for the proposer's move to the best region.
 const STARTUP_DURATION: Duration = Duration::from_secs(10);
 
+/// Larger clusters need `Config::shares_batches` to fit a machine.
+const MAX_UNSHARED_NODE_COUNT: u16 = 32;
+
 #[derive(Clone, Copy, Debug, clap::Parser)]
 #[command(args_override_self = true)]
 pub struct LoadOptions {
@@ -96,6 +99,7 @@ fn start_cluster(options: &LoadOptions) -> Result<Simulator> {
         resources: Some(options.resources),
         has_large_tables: !options.checks_safety,
         discards_log: !options.checks_safety && !options.scenario.restarts_nodes(),
+        shares_batches: options.node_count > MAX_UNSHARED_NODE_COUNT,
         is_traced: options.is_traced,
         ..Config::new(options.node_count.into(), options.seed)
     })?;

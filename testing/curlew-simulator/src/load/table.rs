@@ -31,10 +31,13 @@ const ROWS: &[(&str, &str)] = &[
     ),
     ("kill-proposer", "kill-proposer --duration-s 11"),
     ("kill-region", "kill-region --duration-s 11"),
-    ("two-successors", "two-successors-withhold --duration-s 11"),
+    (
+        "two-successors",
+        "two-successors-split_batches --duration-s 11",
+    ),
     (
         "three-successors",
-        "three-successors-withhold --duration-s 11",
+        "three-successors-split_batches --duration-s 11",
     ),
     ("collude", "collude --duration-s 13"),
 ];

@@ -11,10 +11,11 @@ use curlew_types::{
     compute_batch_hash,
 };
 
+use crate::lane_owners::LaneOwners;
 use crate::{
-    Announcer, COMMIT_TIMEOUT, SECOND, TIMEOUT, build_large_updates, certify_term, commit_update,
-    find_failover_term, get_region_peers, get_term, heal_and_converge, restart_nodes,
-    select_others, sign_accepted_boot_record, start_cluster,
+    COMMIT_TIMEOUT, SECOND, TIMEOUT, build_large_updates, certify_term, commit_update,
+    find_failover_term, get_region_peers, get_term, heal_and_converge, is_about_requests,
+    restart_nodes, select_others, sign_accepted_boot_record, start_cluster,
 };
 
 /// Kills the idle `proposer`, so that the test can propose in its name. Returns its decided view.
@@ -139,12 +140,10 @@ fn replace_proposer_that_censors_one_request() -> Result<()> {
             .try_for_each(|node| simulator.mark_faulty(node))?;
         let request = simulator.sign_updates(&[build_update(1, 1, Some(1))])?;
         // The proposer and its accomplices ignore the request, so every honest node must complain.
-        simulator.set_message_filter(move |_, to, message| match message {
-            Message::Forward { .. } | Message::Nack(_) | Message::Offer(_) if to == proposer => {
-                None
-            }
-            Message::Announcement { .. } if faulty.contains(to) => None,
-            _ => Some(Duration::ZERO),
+        simulator.set_message_filter(move |_, to, message| {
+            let is_ignored = (is_about_requests(message) && faulty.contains(to))
+                || (matches!(message, Message::Nack(_)) && to == proposer);
+            (!is_ignored).then_some(Duration::ZERO)
         });
         assert!(
             simulator
@@ -330,7 +329,7 @@ fn forward_requests_that_only_previous_term_proposed() -> Result<()> {
     let (mut simulator, proposer) = start_cluster(Config::new(16, 8))?;
     let base = take_over_proposer(&mut simulator, proposer)?;
     let next_term = find_failover_term(&simulator);
-    let mut requests = Vec::new();
+    let (mut requests, mut owners) = (Vec::new(), LaneOwners::default());
     for node in simulator.get_honest_nodes().iter() {
         let request = simulator.sign_updates(&[build_update(node.into(), 1, Some(1))])?;
         let mut message = build_proposal(
@@ -345,11 +344,12 @@ fn forward_requests_that_only_previous_term_proposed() -> Result<()> {
             header.timestamp_us = u64::MAX
         });
         simulator.inject_message(proposer, NodeSet::from_node(node), &message)?;
-        Announcer::default().announce_requests(
+        owners.send_batch(
             &mut simulator,
             proposer,
-            node,
+            NodeSet::from_node(node),
             &[request.to_wire()],
+            false,
         )?;
         simulator.submit_request(node, &request);
         requests.push(request);

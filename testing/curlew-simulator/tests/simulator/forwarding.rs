@@ -8,54 +8,47 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use curlew_protocol::Refusal;
-use curlew_protocol::message::{Announcement, BatchBody, BatchId, Message};
+use curlew_protocol::message::{BatchBody, BatchId, Message};
 use curlew_simulator::{Config, Fault, Simulator, build_update};
 use curlew_types::{Height, NodeIndex, NodeSet, Request, TermVote};
 
+use crate::lane_owners::LaneOwners;
 use crate::{
-    Announcer, COMMIT_TIMEOUT, SECOND, TIMEOUT, build_large_updates, certify_term, commit_update,
-    find_failover_term, get_counters, get_region_peers, get_term, heal_and_converge, select_others,
-    sign_accepted_boot_record, sign_boot_record, start_cluster,
+    COMMIT_TIMEOUT, SECOND, TIMEOUT, build_large_updates, certify_term, commit_update,
+    find_failover_term, get_counters, get_region_peers, get_term, heal_and_converge,
+    is_about_requests, select_others, sign_accepted_boot_record, sign_boot_record, start_cluster,
 };
 
-fn is_for_proposer(message: &Message) -> bool {
-    matches!(message, Message::Forward { .. } | Message::Offer(_))
-}
+/// Each batch of another node's lane that a node has passed on.
+type PassedBatches = Rc<RefCell<HashSet<(NodeIndex, BatchId)>>>;
 
-/// Each batch that a node offered after another had announced it.
-type Offers = Rc<RefCell<HashSet<(NodeIndex, BatchId)>>>;
-
-/// Sets the message filter, and records the offers. A node silently ignores an announcement with a
-/// wrong slot or term, so only its offer proves that it has accepted one.
-fn record_offers(
+/// Sets the message filter, and records the batches that nodes pass on, which proves that they have
+/// accepted them.
+fn record_passed_batches(
     simulator: &mut Simulator,
     filter: impl Fn(NodeIndex, NodeIndex, &Message) -> Option<Duration> + 'static,
-) -> Offers {
-    let offers = Offers::default();
-    let recorded = offers.clone();
+) -> PassedBatches {
+    let batches = PassedBatches::default();
+    let recorded = batches.clone();
     simulator.set_message_filter(move |from, to, message| {
-        if let Message::Offer(announcements) = message {
-            let offered = announcements
-                .iter()
-                .filter(|offer| offer.node != from)
-                .map(|offer| (from, offer.batch_id));
-            recorded.borrow_mut().extend(offered);
+        if let Message::LaneBatch { header, .. } = message
+            && header.owner != from
+        {
+            recorded.borrow_mut().insert((from, header.batch_id));
         }
         filter(from, to, message)
     });
-    offers
+    batches
 }
 
-fn delay_forwards(simulator: &mut Simulator, sender: NodeIndex, delay: Duration) -> Offers {
-    record_offers(simulator, move |from, _, message| {
-        let is_delayed = from == sender && is_for_proposer(message);
-        Some(if is_delayed { delay } else { Duration::ZERO })
+fn delay_forwards(simulator: &mut Simulator, sender: NodeIndex, delay: Duration) -> PassedBatches {
+    record_passed_batches(simulator, move |from, _, message| {
+        Some(delay * u32::from(from == sender && is_about_requests(message)))
     })
 }
 
-fn count_offers(offers: &Offers, sender: NodeIndex) -> usize {
-    let offers = offers.borrow();
-    offers.iter().filter(|(node, _)| *node == sender).count()
+fn count_passed_batches(batches: &PassedBatches, sender: NodeIndex) -> usize {
+    (batches.borrow().iter().filter(|(node, _)| *node == sender)).count()
 }
 
 #[track_caller]
@@ -103,33 +96,46 @@ fn keep_honest_forwarder_of_announced_boot_records_connected() -> Result<()> {
 }
 
 #[test]
-fn ban_node_that_announces_boot_record_in_batch() -> Result<()> {
+fn ban_owner_of_lane_with_boot_record_but_not_its_forwarder() -> Result<()> {
     let (mut simulator, proposer) = start_cluster(Config::new(16, 1))?;
     let [target, faulty] = select_others(&simulator, proposer);
-    let offers = delay_forwards(&mut simulator, target, Duration::ZERO);
     let height = Height::new(1, get_term(&simulator) + 1, 0);
     let request = sign_boot_record(&simulator, faulty, height);
-    Announcer::default().announce_requests(&mut simulator, faulty, target, &[request])?;
+    let mut owners = LaneOwners::default();
+    owners.send_batch(
+        &mut simulator,
+        faulty,
+        NodeSet::from_node(target),
+        &[request],
+        true,
+    )?;
     simulator.run_for(SECOND)?;
-    assert_eq!(get_counters(&simulator, target).disconnect_count, 1);
-    assert_eq!(count_offers(&offers, target), 0);
+    for node in (get_region_peers(&simulator, target).iter()).chain([target]) {
+        assert_eq!(get_counters(&simulator, node).disconnect_count, 1);
+    }
     Ok(())
 }
 
 #[test]
-fn keep_honest_forwarder_of_already_proposed_announcements_connected() -> Result<()> {
+fn keep_honest_forwarder_of_already_proposed_batches_connected() -> Result<()> {
     let (mut simulator, proposer) = start_cluster(Config::new(64, 2))?;
-    let mut announcer = Announcer::default();
+    let mut owners = LaneOwners::default();
     let [forwarder, faulty @ ..] = select_others::<22>(&simulator, proposer);
     let term = get_term(&simulator);
-    let offers = delay_forwards(&mut simulator, forwarder, SECOND / 2);
-    let mut announced = Vec::new();
+    let passed = delay_forwards(&mut simulator, forwarder, SECOND / 2);
+    let mut written = Vec::new();
     for version in 1..=100 {
         let mut requests = Vec::new();
         for node in faulty {
             let updates = build_large_updates(u32::from(node) + 1, version, 42);
             let request = simulator.sign_updates(&updates)?;
-            announcer.announce_requests(&mut simulator, node, forwarder, &[request.to_wire()])?;
+            owners.send_batch(
+                &mut simulator,
+                node,
+                NodeSet::from_node(forwarder),
+                &[request.to_wire()],
+                true,
+            )?;
             requests.push(request);
         }
         // The requests reach the proposer while the forwarder's copies are in flight.
@@ -137,12 +143,12 @@ fn keep_honest_forwarder_of_already_proposed_announcements_connected() -> Result
         for request in &requests {
             simulator.submit_request(proposer, request);
         }
-        announced.extend(requests);
+        written.extend(requests);
     }
     assert_eq!(get_term(&simulator), term);
     commit_update(&mut simulator, forwarder, COMMIT_TIMEOUT)?;
-    assert_eq!(count_offers(&offers, forwarder), announced.len());
-    assert_decided(&simulator, forwarder, &announced);
+    assert_eq!(count_passed_batches(&passed, forwarder), written.len());
+    assert_decided(&simulator, forwarder, &written);
     assert_no_bans(&simulator);
     Ok(())
 }
@@ -156,7 +162,7 @@ fn accept_late_requests_for_missed_term_as_proposer() -> Result<()> {
     let ingress = if first == absent { second } else { first };
     // After a cut, control messages overtake the queued requests.
     simulator.set_message_filter(move |from, to, message| match message {
-        Message::Forward { .. } if to == absent => Some(10 * SECOND),
+        Message::Forward(_) | Message::LaneBatch { .. } if to == absent => Some(10 * SECOND),
         _ => (from != absent && to != absent).then_some(Duration::ZERO),
     });
     simulator.apply_fault(NodeSet::from_node(proposer), Fault::Kill)?;
@@ -168,73 +174,67 @@ fn accept_late_requests_for_missed_term_as_proposer() -> Result<()> {
 }
 
 #[test]
-fn keep_term_when_each_node_alone_gets_an_announcement() -> Result<()> {
-    announce_to_each_node_alone(Config::new(120, 4), Duration::ZERO, 1)
+fn keep_term_when_just_enough_nodes_for_quorum_of_reports_get_each_batch() -> Result<()> {
+    hide_batches_from_proposer(Config::new(120, 4), Duration::ZERO, 1)
 }
 
-/// Each offer waits 250 ms at the proposer, and all round trips are the longest.
+/// Each message about a lane waits 250 ms at the proposer, and all round trips are the longest.
 #[test]
-fn keep_term_of_busy_proposer_when_each_node_alone_gets_an_announcement() -> Result<()> {
+fn keep_term_of_busy_proposer_when_just_enough_nodes_get_each_batch() -> Result<()> {
     let config = Config {
         round_trips_ms: Some(180..=180),
         ..Config::new(120, 4)
     };
-    announce_to_each_node_alone(config, SECOND / 4, 150)
+    hide_batches_from_proposer(config, SECOND / 4, 150)
 }
 
-fn announce_to_each_node_alone(
+/// 41 honest nodes get each batch of 39 lanes. The owners report them to all nodes but the proposer,
+/// serve no fetch, and complain.
+fn hide_batches_from_proposer(
     config: Config,
-    forward_delay: Duration,
+    proposer_delay: Duration,
     first_update_count: u32,
 ) -> Result<()> {
     let (mut simulator, proposer) = start_cluster(config)?;
-    let mut announcer = Announcer::default();
     let faulty: [_; 39] = select_others(&simulator, proposer);
     let honest = simulator.get_honest_nodes() - NodeSet::from_iter(faulty);
-    let term = get_term(&simulator);
-    let offers = record_offers(&mut simulator, move |_, _, message| {
-        Some(forward_delay * u32::from(is_for_proposer(message)))
+    let (voters, term) = (honest - NodeSet::from_node(proposer), get_term(&simulator));
+    simulator.set_message_filter(move |_, to, message| {
+        (honest.contains(to)
+            || !(is_about_requests(message) || matches!(message, Message::LaneFetch { .. })))
+        .then_some(proposer_delay * u32::from(to == proposer && is_about_requests(message)))
     });
-    let mut announced = Vec::new();
+    let (mut owners, mut requests) = (LaneOwners::default(), Vec::new());
     for version in 1..=10 {
-        // Each faulty node uses up to three slots per round. Receivers would ignore a higher rate.
-        let slot_length_us = Announcement::get_min_slot_length_us(&simulator.get_keys().cluster);
-        simulator.run_for(Duration::from_micros(3 * slot_length_us))?;
         let update_count = if version == 1 { first_update_count } else { 1 };
-        for (target, &sender) in honest.iter().zip(faulty.iter().cycle()) {
+        for (index, owner) in faulty.into_iter().enumerate() {
             let request = simulator.sign_updates(&build_large_updates(
-                target.into(),
+                owner.into(),
                 version,
                 update_count,
             ))?;
-            announcer.announce_requests(&mut simulator, sender, target, &[request.to_wire()])?;
-            announced.push(request);
-            simulator.inject_message(
-                sender,
-                honest,
-                &Message::Complaint {
-                    term,
-                    height: Height::default(),
-                },
-            )?;
+            let holders = voters.iter().skip(index).take(41).collect();
+            owners.send_batch(&mut simulator, owner, holders, &[request.to_wire()], false)?;
+            requests.push(request);
+            let height = Height::default();
+            simulator.inject_message(owner, honest, &Message::Complaint { term, height })?;
         }
+        owners.send_reports(&mut simulator, voters)?;
+        simulator.run_for(SECOND / 2)?;
     }
     simulator.run_for(13 * SECOND / 10)?;
     assert_eq!(get_term(&simulator), term);
-    for target in (honest - NodeSet::from_node(proposer)).iter() {
-        assert_eq!(count_offers(&offers, target), 10, "target {target}");
-    }
-    assert_decided(&simulator, proposer, &announced);
+    assert_decided(&simulator, proposer, &requests);
     assert_no_bans(&simulator);
     Ok(())
 }
 
 #[test]
-fn keep_lagging_node_connected_when_decided_requests_are_announced_to_it() -> Result<()> {
+fn keep_lagging_node_connected_when_it_passes_on_decided_requests() -> Result<()> {
     let (mut simulator, proposer) = start_cluster(Config::new(64, 5))?;
-    let mut announcer = Announcer::default();
+    let mut owners = LaneOwners::default();
     let [lagging, faulty @ ..] = select_others::<10>(&simulator, proposer);
-    let offers = record_offers(&mut simulator, move |_, to, message| {
+    let passed = record_passed_batches(&mut simulator, move |_, to, message| {
         let is_dropped =
             to == lagging && matches!(message, Message::Proposal(_) | Message::CatchUp(_));
         (!is_dropped).then_some(Duration::ZERO)
@@ -244,26 +244,39 @@ fn keep_lagging_node_connected_when_decided_requests_are_announced_to_it() -> Re
     for node in faulty {
         let request =
             simulator.sign_updates(&build_large_updates(1, u64::from(node) + 1, 5_000))?;
-        announcer.announce_requests(&mut simulator, node, lagging, &[request.to_wire()])?;
+        owners.send_batch(
+            &mut simulator,
+            node,
+            NodeSet::from_node(lagging),
+            &[request.to_wire()],
+            true,
+        )?;
     }
     simulator.run_for(SECOND)?;
-    assert_eq!(count_offers(&offers, lagging), faulty.len());
+    assert_eq!(count_passed_batches(&passed, lagging), faulty.len());
     assert_no_bans(&simulator);
     Ok(())
 }
 
 #[test]
-fn announce_on_time_after_announcement_to_ingress_alone() -> Result<()> {
+fn use_own_lane_on_time_although_other_lane_shows_request_to_ingress_alone() -> Result<()> {
     let (mut simulator, proposer) = start_cluster(Config::new(16, 6))?;
-    let mut announcer = Announcer::default();
+    let mut owners = LaneOwners::default();
     let [ingress] = select_others(&simulator, proposer);
-    simulator
-        .set_message_filter(|_, _, message| (!is_for_proposer(message)).then_some(Duration::ZERO));
+    simulator.set_message_filter(move |_, to, message| {
+        (to != proposer || !is_about_requests(message)).then_some(Duration::ZERO)
+    });
     let previous_count = get_counters(&simulator, ingress).announced_request_count;
     let request = simulator.sign_updates(&[build_update(1, 1, Some(1))])?;
     simulator.submit_request(ingress, &request);
     simulator.run_for(SECOND / 5)?;
-    announcer.announce_requests(&mut simulator, proposer, ingress, &[request.to_wire()])?;
+    owners.send_batch(
+        &mut simulator,
+        proposer,
+        NodeSet::from_node(ingress),
+        &[request.to_wire()],
+        true,
+    )?;
     simulator.run_for(SECOND / 5)?;
     assert_eq!(
         get_counters(&simulator, ingress).announced_request_count,
@@ -282,10 +295,7 @@ fn propose_request_whose_first_sender_is_banned() -> Result<()> {
     let first = simulator.sign_updates(&[build_update(1, 1, Some(1))])?;
     simulator.submit_request(proposer, &first);
     let request = simulator.sign_updates(&[build_update(2, 1, Some(1))])?;
-    let forward = Message::Forward {
-        term_certificate: certify_term(&simulator, get_term(&simulator)).to_wire(),
-        batch: BatchBody::encode([&*request]),
-    };
+    let forward = Message::Forward(BatchBody::encode([&*request]));
     simulator.inject_message(faulty, to, &forward)?;
     simulator.run_for(Duration::from_millis(3))?;
     simulator.submit_request(proposer, &request);
@@ -298,15 +308,21 @@ fn propose_request_whose_first_sender_is_banned() -> Result<()> {
 }
 
 #[test]
-fn keep_honest_forwarder_of_large_announcements_connected() -> Result<()> {
+fn keep_honest_forwarder_of_large_batches_connected() -> Result<()> {
     let (mut simulator, proposer) = start_cluster(Config::new(64, 8))?;
-    let mut announcer = Announcer::default();
+    let mut owners = LaneOwners::default();
     let [forwarder, faulty @ ..] = select_others::<10>(&simulator, proposer);
-    let offers = delay_forwards(&mut simulator, forwarder, SECOND / 2);
+    let passed = delay_forwards(&mut simulator, forwarder, SECOND / 2);
     let mut requests = Vec::new();
     for node in faulty {
         let request = simulator.sign_updates(&build_large_updates(node.into(), 1, 5_000))?;
-        announcer.announce_requests(&mut simulator, node, forwarder, &[request.to_wire()])?;
+        owners.send_batch(
+            &mut simulator,
+            node,
+            NodeSet::from_node(forwarder),
+            &[request.to_wire()],
+            true,
+        )?;
         requests.push(request);
     }
     simulator.run_for(3 * SECOND / 10)?;
@@ -314,7 +330,7 @@ fn keep_honest_forwarder_of_large_announcements_connected() -> Result<()> {
         simulator.submit_request(node, request);
     }
     simulator.run_for(SECOND)?;
-    assert_eq!(count_offers(&offers, forwarder), requests.len());
+    assert_eq!(count_passed_batches(&passed, forwarder), requests.len());
     assert_decided(&simulator, proposer, &requests);
     assert_no_bans(&simulator);
     Ok(())
@@ -338,11 +354,7 @@ fn admit_quiet_operator_while_another_holds_twice_the_limit() -> Result<()> {
     for index in 0..400 {
         if index == 300 {
             simulator.set_message_filter(move |from, _, message| {
-                let has_requests = matches!(
-                    message,
-                    Message::Forward { .. } | Message::Announcement { .. } | Message::Offer(_)
-                );
-                (from != ingress || !has_requests).then_some(Duration::ZERO)
+                (from != ingress || !is_about_requests(message)).then_some(Duration::ZERO)
             });
         }
         submit_updates(&mut simulator, 0, 1000)?;

@@ -1,12 +1,13 @@
 //! Tests in simulated time. The simulator checks safety after every event of each of them.
 
 mod aggregators;
-mod announcement_conflicts;
 mod attacks;
 mod cuts;
 mod deficits;
 mod failures;
 mod forwarding;
+mod lane_forks;
+mod lane_owners;
 mod latency_promise;
 mod load;
 mod narrow_links;
@@ -21,13 +22,12 @@ mod storage;
 mod timeouts;
 mod unavailable_views;
 
-use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use curlew_protocol::Counters;
-use curlew_protocol::message::{Announcement, BatchBody, Message};
+use curlew_protocol::message::Message;
 use curlew_simulator::{Config, Fault, Simulator, build_update};
 use curlew_table::{BootRecord, Route, Update};
 use curlew_types::{
@@ -65,41 +65,15 @@ fn find_failover_term(simulator: &Simulator) -> u64 {
     Candidates::Outside(cluster.get_region(proposer)).find_next_term(cluster, term)
 }
 
-/// Announces in the name of faulty nodes, in consecutive slots so that each announcement counts.
-#[derive(Default)]
-struct Announcer {
-    slot_ends_us: BTreeMap<NodeIndex, u64>,
-}
-
-impl Announcer {
-    fn announce_requests(
-        &mut self,
-        simulator: &mut Simulator,
-        from: NodeIndex,
-        to: NodeIndex,
-        requests: &[WireRequest],
-    ) -> Result<()> {
-        let (keys, batch) = (simulator.get_keys(), BatchBody::encode(requests));
-        let slot_end_us = self.slot_ends_us.entry(from).or_default();
-        let start_us = simulator.read_clocks(to).unix_us.max(*slot_end_us);
-        let announcement = Announcement::sign(
-            &keys.cluster,
-            from,
-            get_term(simulator),
-            start_us,
-            &batch,
-            &*keys.get_signer(from),
-        );
-        *slot_end_us = announcement.slot_us.end;
-        simulator.inject_message(
-            from,
-            NodeSet::from_node(to),
-            &Message::Announcement {
-                announcement,
-                batch,
-            },
-        )
-    }
+/// Returns whether a proposer learns of clients' requests from `message`.
+fn is_about_requests(message: &Message) -> bool {
+    matches!(
+        message,
+        Message::Forward(_)
+            | Message::LaneBatch { .. }
+            | Message::LaneHeaders(_)
+            | Message::LaneReport(_)
+    )
 }
 
 fn get_counters(simulator: &Simulator, node: NodeIndex) -> Counters {

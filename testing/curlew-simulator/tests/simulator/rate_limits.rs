@@ -198,10 +198,7 @@ fn drop_refused_request_that_faulty_node_forwards() -> Result<()> {
         ));
     }
     let [faulty] = crate::select_others(&simulator, proposer);
-    let message = Message::Forward {
-        term_certificate: crate::certify_term(&simulator, get_term(&simulator)).to_wire(),
-        batch: BatchBody::encode([&*request]),
-    };
+    let message = Message::Forward(BatchBody::encode([&*request]));
     simulator.inject_message(faulty, curlew_types::NodeSet::from_node(proposer), &message)?;
     simulator.run_for(2 * SECOND)?;
     let table = simulator.get_status(proposer).expect("the node runs").table;

@@ -33,8 +33,8 @@ fn measure_latency_under_selective_proposer(has_outage: bool) -> Result<Duration
     simulator.mark_faulty(proposer)?;
     simulator.set_message_filter(move |from, to, message| {
         let is_ignored = match message {
-            Message::Forward { .. } => ingress_nodes.contains(from),
-            Message::Announcement { .. } | Message::Offer(_) => true,
+            Message::Forward(_) => ingress_nodes.contains(from),
+            Message::LaneReport(_) => true,
             _ => false,
         };
         (to != proposer || !is_ignored).then_some(Duration::ZERO)
@@ -52,7 +52,6 @@ fn keep_latency_promise_under_selective_proposer() -> Result<()> {
 }
 
 #[test]
-#[should_panic(expected = "P5 is violated")]
 fn keep_latency_promise_under_selective_proposer_after_outage() {
     let latency = measure_latency_under_selective_proposer(true).unwrap();
     assert!(latency <= COMMIT_TIMEOUT, "P5 is violated: {latency:?}");

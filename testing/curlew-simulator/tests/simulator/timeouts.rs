@@ -14,7 +14,7 @@ use curlew_types::NodeSet;
 
 use crate::{
     COMMIT_TIMEOUT, SECOND, build_large_updates, find_failover_term, get_counters, get_term,
-    start_cluster,
+    is_about_requests, start_cluster,
 };
 
 const REQUEST_INTERVAL: Duration = Duration::from_millis(25);
@@ -47,25 +47,25 @@ fn measure_latencies(simulator: &mut Simulator, request_count: usize) -> Result<
 }
 
 #[test]
-fn keep_term_and_rarely_announce_with_long_round_trips() -> Result<()> {
+fn keep_term_and_rarely_use_lanes_with_long_round_trips() -> Result<()> {
     for round_trips_ms in [100..=300, 300..=300, 150..=450, 450..=450] {
         let (mut simulator, proposer) = start_cluster(Config {
             round_trips_ms: Some(round_trips_ms.clone()),
             ..Config::new(16, 1)
         })?;
-        let count_announcements = |simulator: &Simulator| -> u64 {
+        let count_lane_requests = |simulator: &Simulator| -> u64 {
             (simulator.get_honest_nodes().iter())
                 .map(|node| get_counters(simulator, node).announced_request_count)
                 .sum()
         };
-        let (term, previous_count) = (get_term(&simulator), count_announcements(&simulator));
+        let (term, previous_count) = (get_term(&simulator), count_lane_requests(&simulator));
         let latencies = measure_latencies(&mut simulator, 200)?;
-        let announcement_count = count_announcements(&simulator) - previous_count;
+        let lane_request_count = count_lane_requests(&simulator) - previous_count;
         println!(
-            "{round_trips_ms:?}: {announcement_count} announcements, median {:?}",
+            "{round_trips_ms:?}: {lane_request_count} requests in lanes, median {:?}",
             latencies[100]
         );
-        assert!(announcement_count <= 10);
+        assert!(lane_request_count <= 10);
         assert_eq!(get_term(&simulator), term);
 
         let next_term = find_failover_term(&simulator);
@@ -76,7 +76,7 @@ fn keep_term_and_rarely_announce_with_long_round_trips() -> Result<()> {
     Ok(())
 }
 
-/// With announcements alone, the complaints would only begin after 1.2 s.
+/// The timers of other nodes' lanes alone would begin the complaints only after 1.2 s.
 #[test]
 fn replace_proposer_that_delays_all_nodes_by_own_complaints() -> Result<()> {
     for seed in 0..3 {
@@ -84,11 +84,7 @@ fn replace_proposer_that_delays_all_nodes_by_own_complaints() -> Result<()> {
         let next_term = find_failover_term(&simulator);
         simulator.mark_faulty(proposer)?;
         simulator.set_message_filter(move |_, to, message| {
-            let has_requests = matches!(
-                message,
-                Message::Forward { .. } | Message::Announcement { .. } | Message::Offer(_)
-            );
-            (to != proposer || !has_requests).then_some(Duration::ZERO)
+            (to != proposer || !is_about_requests(message)).then_some(Duration::ZERO)
         });
         let max_latency = measure_latencies(&mut simulator, 200)?[199];
         assert!(
@@ -134,9 +130,9 @@ fn commit_in_time_under_slow_proposer_that_keeps_its_term() -> Result<()> {
 
 /// Covers the strongest such attack whatever the timeouts are, since the delay grows until it ends the term.
 #[test]
-fn commit_in_time_at_each_delay_of_announcements_until_term_ends() -> Result<()> {
+fn commit_in_time_at_each_delay_of_reports_until_term_ends() -> Result<()> {
     for seed in 0..3 {
-        for delay_ms in (400..).step_by(50) {
+        for delay_ms in (200..).step_by(50) {
             let (mut simulator, proposer) = start_cluster(Config::new(16, seed))?;
             let faulty_nodes: NodeSet = (proposer..).take(5).map(|node| node % 16).collect();
             for node in faulty_nodes.iter() {
@@ -145,10 +141,8 @@ fn commit_in_time_at_each_delay_of_announcements_until_term_ends() -> Result<()>
             // Too few to complain: the others are served at once.
             let delayed_nodes: NodeSet = simulator.get_honest_nodes().iter().take(8).collect();
             simulator.set_message_filter(move |from, to, message| match message {
-                Message::Forward { .. } if to == proposer && delayed_nodes.contains(from) => None,
-                Message::Announcement { .. } | Message::Offer(_) if to == proposer => {
-                    Some(Duration::from_millis(delay_ms))
-                }
+                Message::Forward(_) if to == proposer && delayed_nodes.contains(from) => None,
+                Message::LaneReport(_) if to == proposer => Some(Duration::from_millis(delay_ms)),
                 Message::Complaint { .. } | Message::TermVote(_) if faulty_nodes.contains(from) => {
                     None
                 }
@@ -161,7 +155,7 @@ fn commit_in_time_at_each_delay_of_announcements_until_term_ends() -> Result<()>
                 latencies[100], latencies[199]
             );
             if get_term(&simulator) != term {
-                assert!(delay_ms > 400, "the first delay already ends the term");
+                assert!(delay_ms > 200, "the first delay already ends the term");
                 break;
             }
         }
@@ -178,7 +172,7 @@ fn commit_in_time_under_proposer_that_releases_requests_in_bursts() -> Result<()
         let time_to_release = Rc::new(Cell::new(Duration::ZERO));
         let delay = time_to_release.clone();
         simulator.set_message_filter(move |_, to, message| match message {
-            Message::Forward { .. } if to == proposer => Some(delay.get()),
+            message if to == proposer && is_about_requests(message) => Some(delay.get()),
             _ => Some(Duration::ZERO),
         });
         let nodes = Vec::from(simulator.get_honest_nodes());
@@ -268,8 +262,9 @@ fn replace_proposer_that_backdates_most_views() -> Result<()> {
     Ok(())
 }
 
-/// Returns how many of 400 requests, of 8 KB each within 2 s, have no receipt 2 s after the last.
-fn count_late_requests_beyond_announcement_rate() -> Result<usize> {
+/// 400 requests of 8 KB each within 2 s must all have a receipt 2 s after the last.
+#[test]
+fn commit_heavy_load_of_ingress_whose_forwards_proposer_ignores() -> Result<()> {
     let (mut simulator, proposer) = start_cluster(Config {
         has_large_tables: true,
         ..Config::new(16, 1)
@@ -278,7 +273,7 @@ fn count_late_requests_beyond_announcement_rate() -> Result<usize> {
     simulator.mark_faulty(proposer)?;
     simulator.set_message_filter(move |from, to, message| {
         let is_ignored =
-            (from, to) == (ingress, proposer) && matches!(message, Message::Forward { .. });
+            (from, to) == (ingress, proposer) && matches!(message, Message::Forward(_));
         (!is_ignored).then_some(Duration::ZERO)
     });
     let mut requests = Vec::new();
@@ -290,19 +285,6 @@ fn count_late_requests_beyond_announcement_rate() -> Result<usize> {
     }
     simulator.run_for(COMMIT_TIMEOUT)?;
     requests.retain(|request| !matches!(simulator.get_reply(request), Some(Ok(_))));
-    ensure!(
-        requests.len() < 400,
-        "not even the announced requests commit"
-    );
-    Ok(requests.len())
-}
-
-#[test]
-#[should_panic(expected = "the proposer censors")]
-fn replace_proposer_that_commits_only_announced_requests() {
-    let late_count = count_late_requests_beyond_announcement_rate().unwrap();
-    assert!(
-        late_count == 0,
-        "the proposer censors {late_count} requests"
-    );
+    assert_eq!(requests.len(), 0, "the proposer censors requests");
+    Ok(())
 }

@@ -84,6 +84,11 @@ impl Intake {
         (self.decided_at).is_none_or(|time| context.has_expired(time, RETRY_TIMEOUT))
     }
 
+    /// Records that the links cannot carry this node's own batches, before a late certificate shows it.
+    pub fn record_congestion(&mut self, now: Duration) {
+        self.window.record_late_acknowledgment(now);
+    }
+
     pub fn has_requests(&self) -> bool {
         !self.unsealed.is_empty() || !self.sealed.is_empty()
     }

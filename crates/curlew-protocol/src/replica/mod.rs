@@ -272,6 +272,10 @@ impl Replica {
                 &mut self.mempool.store,
             );
         }
+        if (self.dissemination.proposer.iter()).any(|proposer| proposer.is_congested(&self.context))
+        {
+            self.mempool.intake.record_congestion(self.context.now);
+        }
         let relieved_peers = self.dissemination.links.take_relieved_peers(&self.context);
         if !relieved_peers.is_empty() && !self.pacemaker.is_progressing(&self.context) {
             self.mempool.store.renew_fetches(relieved_peers);

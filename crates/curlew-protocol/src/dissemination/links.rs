@@ -46,6 +46,7 @@ struct Link {
     congested_since: Option<Duration>,
     is_probe_due: bool,
     round_trips: VecDeque<Duration>,
+    min_round_trip: Option<Duration>,
     clock_offset_us: i64,
     reported_height: Height,
     reported_peers: NodeSet,
@@ -58,7 +59,7 @@ struct Link {
 
 impl Link {
     fn get_round_trip(&self) -> Option<Duration> {
-        self.round_trips.iter().min().copied()
+        self.min_round_trip
     }
 
     fn has_received_within(&self, interval: Duration, now: Duration) -> bool {
@@ -337,6 +338,7 @@ impl Links {
             .map(|(_, sent_at)| sent_at);
         if let Some(sent_at) = probed_at {
             push_sample(&mut link.round_trips, context.now - sent_at);
+            link.min_round_trip = link.round_trips.iter().min().copied();
             self.responders.insert(peer);
         }
         if report.is_acknowledged {

@@ -7,7 +7,7 @@ use super::Mempool;
 use super::queue::Class;
 use crate::context::Context;
 use crate::interface::Action;
-use crate::message::{BatchBody, BatchId, Fetch, MAX_LIST_LENGTH, Message, Nack};
+use crate::message::{BatchBody, BatchId, Fetch, LaneFetch, MAX_LIST_LENGTH, Message, Nack};
 use crate::misbehavior::{Misbehavior, check_format};
 use crate::tuning::MAX_BATCH_BYTES;
 
@@ -24,11 +24,10 @@ impl Mempool {
         context: &mut Context,
         peers: NodeSet,
         sender: NodeIndex,
-        owner: NodeIndex,
-        positions: (u64, u64),
+        fetch: &LaneFetch,
     ) {
-        if owner != context.node || self.writer.try_subscribe(context, sender, peers) {
-            (self.lanes).serve_fetch(context, &self.store, sender, owner, positions);
+        if fetch.owner != context.node || self.writer.try_subscribe(context, sender, peers) {
+            (self.lanes).serve_fetch(context, &self.store, sender, fetch);
         }
     }
 

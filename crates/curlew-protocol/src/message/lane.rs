@@ -1,4 +1,4 @@
-//! The messages of lanes: an owner's signed header, and a node's report of what it holds.
+//! The messages of lanes: an owner's signed header, a node's report of what it holds, and a fetch.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use curlew_types::{Cluster, Domain, NodeIndex, NodeSet, Signature, Signer, encode_borsh};
@@ -61,6 +61,45 @@ impl LaneHeader {
     fn encode_signed_bytes(&self, cluster: &Cluster) -> Vec<u8> {
         let fields = (self.owner, self.position, self.base, self.batch_id);
         encode_borsh(&(cluster.get_hash(), fields))
+    }
+}
+
+/// Asks for all batches of `owner` above a position, except those that the sender holds. So one round
+/// trip fills any number of gaps.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct LaneFetch {
+    pub owner: NodeIndex,
+    pub after: u64,
+    /// One bit for each position above `after`.
+    held: [u8; MAX_LANE_LENGTH as usize / 8],
+}
+
+impl LaneFetch {
+    pub fn new(
+        owner: NodeIndex,
+        after: u64,
+        held_positions: impl IntoIterator<Item = u64>,
+    ) -> Self {
+        let mut fetch = Self {
+            owner,
+            after,
+            held: Default::default(),
+        };
+        for position in held_positions {
+            if let Some((index, mask)) = fetch.find_bit(position) {
+                fetch.held[index] |= mask;
+            }
+        }
+        fetch
+    }
+
+    pub fn is_held(&self, position: u64) -> bool {
+        (self.find_bit(position)).is_some_and(|(index, mask)| self.held[index] & mask != 0)
+    }
+
+    fn find_bit(&self, position: u64) -> Option<(usize, u8)> {
+        let offset = position.checked_sub(self.after)?.checked_sub(1)?;
+        (offset < MAX_LANE_LENGTH).then(|| (offset as usize / 8, 1 << (offset % 8)))
     }
 }
 

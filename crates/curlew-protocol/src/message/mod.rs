@@ -7,12 +7,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 pub use curlew_safety::{BatchBody, BatchId};
 use curlew_types::{
-    Evidence, Height, NodeIndex, NodeSet, PartialCertificate, SignedProposal, TermVote, Vote,
+    Evidence, Height, NodeSet, PartialCertificate, SignedProposal, TermVote, Vote,
     WireCertificate, WireRequest, WireTermCertificate, encode_borsh,
 };
 
 pub use self::envelope::Envelope;
-pub use self::lane::{LaneHeader, LaneReport, MAX_LANE_LENGTH};
+pub use self::lane::{LaneFetch, LaneHeader, LaneReport, MAX_LANE_LENGTH};
 use crate::Deficits;
 use crate::Role;
 use crate::interface::Priority;
@@ -38,12 +38,8 @@ pub enum Message {
     /// The sender holds these batches and misses the receiver's report or proposal, or it knows a higher base.
     LaneHeaders(Vec<LaneHeader>),
     LaneReport(LaneReport),
-    /// Asks for the batches of `owner` between two positions. The owner also makes the sender a forwarder.
-    LaneFetch {
-        owner: NodeIndex,
-        after: u64,
-        before: u64,
-    },
+    /// The owner also makes the sender a forwarder.
+    LaneFetch(LaneFetch),
     /// Two batches at one position, which close their lane for the epoch.
     LaneFork(Box<[LaneHeader; 2]>),
     /// Bodies ahead of their proposal, or the answer to a fetch.
@@ -195,7 +191,7 @@ impl Message {
                 | Self::LaneBatch { .. }
                 | Self::LaneHeaders(_)
                 | Self::LaneReport(_)
-                | Self::LaneFetch { .. }
+                | Self::LaneFetch(_)
                 | Self::LaneFork(_)
                 | Self::Batches(_)
                 | Self::Proposal(_)

@@ -66,13 +66,9 @@ impl Replica {
             Message::LaneReport(report) => {
                 (mempool.lanes).handle_report(context, &mut mempool.store, sender, &report)?
             }
-            Message::LaneFetch {
-                owner,
-                after,
-                before,
-            } => {
+            Message::LaneFetch(fetch) => {
                 let peers = dissemination.links.get_peers();
-                mempool.serve_lane_fetch(context, peers, sender, owner, (after, before))
+                mempool.serve_lane_fetch(context, peers, sender, &fetch)
             }
             Message::LaneFork(fork) => {
                 (mempool.lanes).handle_fork(context, &mut mempool.store, fork)?

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use curlew_protocol::message::{BatchBody, Envelope, LaneHeader, Message, Nack};
+use curlew_protocol::message::{BatchBody, Envelope, LaneFetch, LaneHeader, Message, Nack};
 use curlew_protocol::{Action, Event, Now, Replica, ReplicaConfig, StateMachine, Status};
 use curlew_simulator::{Config, DiskFault, Fault, Keys, MachineFactory, Simulator, build_update};
 use curlew_types::{
@@ -295,11 +295,7 @@ pub fn build_message_seeds() -> Result<Vec<Vec<u8>>> {
             Message::Nack(Box::new(nack)),
             Message::LaneHeaders(headers.to_vec()),
             Message::LaneFork(Box::new(headers)),
-            Message::LaneFetch {
-                owner: 0,
-                after: 0,
-                before: u64::MAX,
-            },
+            Message::LaneFetch(LaneFetch::new(0, 0, [2])),
         ])
         .map(|message| message.encode().to_vec());
     Ok(messages.lock().values().cloned().chain(unsent).collect())

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use curlew_protocol::message::Message;
+use curlew_protocol::message::{LaneFetch, Message};
 use curlew_protocol::tuning::RETRY_TIMEOUT;
 use curlew_types::{NodeIndex, NodeSet};
 
@@ -47,14 +47,9 @@ impl Attack for DropBatches {
         self.next_subscription_at = context.now + RETRY_TIMEOUT;
         for owner in (std::mem::take(&mut self.active_owners) & context.honest_nodes).iter() {
             context.count_attack("subscriptions", 1);
-            let (after, before) = (u64::MAX, u64::MAX);
             context.send_message(
                 NodeSet::from_node(owner),
-                &Message::LaneFetch {
-                    owner,
-                    after,
-                    before,
-                },
+                &Message::LaneFetch(LaneFetch::new(owner, u64::MAX, [])),
             );
         }
     }

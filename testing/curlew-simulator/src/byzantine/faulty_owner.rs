@@ -1,5 +1,6 @@
 //! Owners that try to make an honest proposer look like a censor of their lanes. They report each
-//! other's batches to all nodes but the proposer, serve no fetch, never vote and always complain.
+//! other's batches, though only every second lane to the proposer. They serve no fetch, never vote and
+//! always complain.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -100,9 +101,11 @@ impl FaultyOwner {
             }
         };
         context.send_message(to, &message);
-        let report = Message::LaneReport(build_false_report(context));
+        let report = build_false_report(context);
+        let shown = select_lanes(&report, report.lanes.iter().step_by(2).collect());
         context.count_attack("false_reports", 1);
-        context.send_message(honest - proposer_only, &report);
+        context.send_message(honest & proposer_only, &Message::LaneReport(shown));
+        context.send_message(honest - proposer_only, &Message::LaneReport(report));
     }
 }
 

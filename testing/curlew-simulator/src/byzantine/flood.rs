@@ -6,7 +6,7 @@
 
 use curlew_protocol::MAX_MESSAGE_BYTES;
 use curlew_protocol::catch_up::{self, Query};
-use curlew_protocol::message::{BatchBody, Fetch, Message, Nack, Proposal};
+use curlew_protocol::message::{BatchBody, Fetch, LaneFetch, Message, Nack, Proposal};
 use curlew_protocol::tuning::MAX_BATCH_BYTES;
 use curlew_table::{BootRecord, KeyRange, Table};
 use curlew_types::{
@@ -181,7 +181,6 @@ impl Flood {
         if let Some(message @ Message::LaneBatch { header, .. }) = &self.lane_batch {
             let owner =
                 (self.round_count % context.config.cluster.get_node_count() as u64) as NodeIndex;
-            let (after, before) = (0, u64::MAX);
             messages.extend([
                 ("lane_batches", message.clone()),
                 (
@@ -190,11 +189,7 @@ impl Flood {
                 ),
                 (
                     "lane_fetches",
-                    Message::LaneFetch {
-                        owner,
-                        after,
-                        before,
-                    },
+                    Message::LaneFetch(LaneFetch::new(owner, 0, [])),
                 ),
                 (
                     "false_reports",

@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use curlew_protocol::Refusal;
 use curlew_protocol::message::{BatchBody, BatchId, Message};
+use curlew_protocol::tuning::OVERDUE_TIMEOUT;
 use curlew_simulator::{Config, Fault, Simulator, build_update};
 use curlew_types::{Height, NodeIndex, NodeSet, Request, TermVote};
 
@@ -79,16 +80,17 @@ fn keep_honest_forwarder_of_announced_boot_records_connected() -> Result<()> {
         }
         Some(Duration::ZERO)
     });
-    for second in 0..40 {
+    for round in 0..40 {
         for node in faulty {
-            for index in (second * 70..).take(70) {
+            for index in (round * 70..).take(70) {
                 let request = sign_accepted_boot_record(&simulator, node, index);
                 let message = Message::BootRequests(vec![request]);
                 simulator.inject_message(node, NodeSet::from_node(forwarder), &message)?;
             }
         }
-        simulator.run_for(SECOND)?;
-        assert!(forwarded_count.take() >= faulty.len(), "second {second}");
+        // A node passes on one record of each author within `OVERDUE_TIMEOUT`.
+        simulator.run_for(OVERDUE_TIMEOUT * 4 / 3)?;
+        assert!(forwarded_count.take() >= faulty.len(), "round {round}");
     }
     assert_no_bans(&simulator);
     assert_eq!(get_term(&simulator), term);

@@ -108,16 +108,16 @@ impl Lane {
         self.verified_position
     }
 
-    /// Returns the positions around the first gap. The second is `u64::MAX` if no entry follows it.
-    pub fn find_gap(&self) -> (u64, u64) {
-        let mut last = self.verified_position;
-        for (&position, _) in self.entries.range(last + 1..) {
-            if position > last + 1 {
-                return (last, position);
-            }
-            last = position;
-        }
-        (last, u64::MAX)
+    /// Returns the position before the first gap.
+    pub fn find_last_contiguous(&self) -> u64 {
+        let first = self.verified_position + 1;
+        let held = (self.entries.range(first..).zip(first..))
+            .take_while(|((position, _), expected)| *position == expected);
+        self.verified_position + held.count() as u64
+    }
+
+    pub fn iter_positions(&self) -> impl Iterator<Item = u64> {
+        self.entries.keys().copied()
     }
 
     /// Iterates over the nodes whose reports are not at or shortly before `position`, each with its

@@ -23,7 +23,7 @@ use super::{Batch, BatchStore};
 use crate::context::Context;
 use crate::dissemination::Links;
 use crate::interface::Action;
-use crate::message::{BatchBody, LaneHeader, LaneReport, Message};
+use crate::message::{BatchBody, LaneFetch, LaneHeader, LaneReport, Message};
 use crate::misbehavior::{Misbehavior, check_format};
 use crate::tuning::{
     DECISION_TIMEOUT, EFFICIENT_BATCH_BYTES, GUARANTEED_LANE_BYTES, LAG_TIMEOUT, OVERDUE_TIMEOUT,
@@ -133,6 +133,7 @@ impl Lanes {
         *lane = Lane::new(context.cluster.get_node_count());
         (context.outbox).multicast(context.get_other_nodes(), Message::LaneFork(fork.clone()));
         self.forks.insert(owner, fork);
+        self.repair.remove_lane(owner);
     }
 
     pub fn handle_fork(
@@ -186,9 +187,12 @@ impl Lanes {
             context.outbox.push_action(Action::GrantWindow(sender));
         }
         let owner = header.owner;
+        let lane = self.get_lane(owner);
+        let is_new = header.position > lane.get_base() && lane.get_entry(header.position).is_none();
+        let is_fetched = self.repair.record_batch(context, owner, sender, is_new);
         self.insert_batch(context, store, header.clone(), &body);
         if is_for_region
-            && (sender == owner || self.repair.has_fetched_from(owner, sender))
+            && (sender == owner || is_fetched)
             && let Some(entry) = self.lanes[usize::from(owner)].get_entry_mut(header.position)
         {
             let peers = context.get_region_peers() - entry.holders - NodeSet::from_node(sender);
@@ -270,27 +274,28 @@ impl Lanes {
         Ok(())
     }
 
-    /// Sends `peer` the verified batches of `owner` between two positions, each at most twice.
+    /// Sends `peer` the verified batches that `fetch` asks for, each at most twice.
     pub fn serve_fetch(
         &mut self,
         context: &mut Context,
         store: &BatchStore,
         peer: NodeIndex,
-        owner: NodeIndex,
-        (after, before): (u64, u64),
+        fetch: &LaneFetch,
     ) {
-        let Some(lane) = self.lanes.get_mut(usize::from(owner)) else {
+        let Some(lane) = self.lanes.get_mut(usize::from(fetch.owner)) else {
             return;
         };
         // What the peer lacks may be queued, and another copy would delay it further.
         if context.congested_peers.contains(peer) {
             return;
         }
-        if let Some(header) = lane.get_base_header_above(after) {
+        if let Some(header) = lane.get_base_header_above(fetch.after) {
             (context.outbox).send(peer, Message::LaneHeaders(vec![header.clone()]));
         }
-        let first = after.max(lane.get_base()).saturating_add(1);
-        for position in first..before.min(lane.get_verified_position() + 1) {
+        let first = fetch.after.max(lane.get_base()).saturating_add(1);
+        for position in
+            (first..=lane.get_verified_position()).filter(|position| !fetch.is_held(*position))
+        {
             if let Some(entry) = lane.get_entry_mut(position)
                 && entry.transmissions.try_record_fetch(peer)
                 && let Some(body) = store.get_body(&entry.header.batch_id)

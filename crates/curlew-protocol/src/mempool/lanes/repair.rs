@@ -1,5 +1,6 @@
 //! Gets a lane's batches to the nodes that a faulty owner or forwarder has left out.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use curlew_types::{Cluster, NodeIndex, NodeSet};
@@ -10,28 +11,42 @@ use super::writer::iter_forwarder_candidates;
 use crate::context::Context;
 use crate::dissemination::Links;
 use crate::interface::Action;
-use crate::message::{LaneHeader, Message};
-use crate::tuning::{LAG_TIMEOUT, OVERDUE_TIMEOUT, REPAIR_TIMEOUT, RETRY_TIMEOUT};
+use crate::message::{LaneFetch, LaneHeader, MAX_LANE_LENGTH, Message};
+use crate::tuning::{
+    LAG_TIMEOUT, OVERDUE_TIMEOUT, POLL_INTERVAL, REPAIR_TIMEOUT, RETENTION_TIMEOUT, RETRY_TIMEOUT,
+};
 
 /// Upper bound on the headers of one message.
 pub(super) const MAX_HEADER_COUNT: usize = 8;
-/// A fetch goes to the nearest of this many random sources in other regions.
-const SOURCE_SAMPLE_COUNT: usize = 3;
+/// Without a proven source, a fetch goes to this many in other regions: half of them may be faulty.
+const UNPROVEN_SOURCE_COUNT: usize = 3;
 
-/// A position that another node holds, and this one lacks.
-struct Missing {
-    position: u64,
-    noticed_at: Duration,
-    /// The nodes that have sent a header beyond what this node holds.
-    sources: NodeSet,
+/// The sources of the last fetch that have not answered, and when to ask again.
+#[derive(Default)]
+struct Fetch {
+    unanswered: NodeSet,
+    retry_at: Duration,
 }
 
 #[derive(Default)]
 struct LaneRepair {
-    missing: Option<Missing>,
-    fetched_from: NodeSet,
-    next_fetch_at: Duration,
+    /// Ascending positions that another node holds and this one lacks, each with the time of that news.
+    missing: VecDeque<(u64, Duration)>,
+    /// The nodes that have sent a header of a missing position.
+    header_senders: NodeSet,
+    region_fetch: Fetch,
+    remote_fetch: Fetch,
+    /// The sources in other regions whose batches this node passes on.
+    remote_sources: NodeSet,
     next_header_at: Duration,
+}
+
+/// Any node can report what it does not serve, so sources are ranked by their last answer.
+#[derive(Default)]
+struct Ranking {
+    proven: NodeSet,
+    /// They have ignored a fetch, or missed their turn to fetch for the region.
+    failed: NodeSet,
 }
 
 pub(super) struct Repair {
@@ -39,73 +54,133 @@ pub(super) struct Repair {
     lanes: Vec<LaneRepair>,
     /// The lanes that a report has named since the last poll.
     reported: NodeSet,
+    ranking: Ranking,
+}
+
+impl Ranking {
+    fn record_failure(&mut self, peers: NodeSet) {
+        self.proven -= peers;
+        self.failed |= peers;
+    }
+
+    /// Returns the nearest proven one of `sources`, or else a random sample of the best.
+    fn choose_sources(
+        &self,
+        context: &mut Context,
+        links: &Links,
+        sources: NodeSet,
+        sample_count: usize,
+    ) -> NodeSet {
+        let proven = (sources & self.proven)
+            .iter()
+            .sample(&mut context.rng, sample_count);
+        if let Some(nearest) = proven
+            .into_iter()
+            .min_by_key(|peer| links.estimate_round_trip(*peer))
+        {
+            return NodeSet::from_node(nearest);
+        }
+        let candidates = Some(sources - self.failed).filter(|untried| !untried.is_empty());
+        NodeSet::from_iter(
+            (candidates.unwrap_or(sources).iter()).sample(&mut context.rng, sample_count),
+        )
+    }
+}
+
+impl Fetch {
+    /// Returns whether the next fetch is due. Sources that have not answered by then have failed.
+    fn poll_retry(&mut self, ranking: &mut Ranking, now: Duration) -> bool {
+        let is_due = now >= self.retry_at;
+        if is_due {
+            ranking.record_failure(std::mem::take(&mut self.unanswered));
+        }
+        is_due
+    }
 }
 
 impl LaneRepair {
-    /// An earlier position stays, or an owner could postpone the fetch with every new batch.
-    fn record_missing(&mut self, position: u64, now: Duration) -> &mut Missing {
-        self.missing.get_or_insert(Missing {
-            position,
-            noticed_at: now,
-            sources: NodeSet::default(),
-        })
+    fn record_missing(&mut self, position: u64, now: Duration) {
+        if self.missing.back().is_none_or(|(last, _)| *last < position)
+            && (self.missing.len() as u64) < MAX_LANE_LENGTH
+        {
+            self.missing.push_back((position, now));
+        }
     }
 
+    /// Asks a holder in this region at once, and those in other regions when it is this node's turn.
     fn fetch_missing(
         &mut self,
         context: &mut Context,
         links: &Links,
-        owner: NodeIndex,
-        lane: &Lane,
+        ranking: &mut Ranking,
+        (owner, lane): (NodeIndex, &Lane),
     ) {
-        let (after, before) = lane.find_gap();
-        self.missing.take_if(|missing| missing.position <= after);
-        let Some(missing) = self.missing.take_if(|missing| {
-            context.now >= self.next_fetch_at
-                && context.has_expired(missing.noticed_at, compute_fetch_timeout(context, owner))
-        }) else {
+        let (after, now) = (lane.find_last_contiguous(), context.now);
+        while self
+            .missing
+            .pop_front_if(|(position, _)| *position <= after)
+            .is_some()
+        {
+            (self.region_fetch, self.remote_fetch) = Default::default();
+        }
+        // A holder may have restarted, or given the lane up.
+        while (self
+            .missing
+            .pop_front_if(|(_, time)| context.has_expired(*time, RETENTION_TIMEOUT)))
+        .is_some()
+        {}
+        let Some(&(_, noticed_at)) = self.missing.front() else {
+            self.header_senders = NodeSet::default();
             return;
         };
-        let reporters: NodeSet = lane.iter_leads(after).map(|(node, _)| node).collect();
-        let sources = (missing.sources | reporters) & context.get_other_nodes();
-        let connected = (sources & links.get_peers()) - NodeSet::from_node(owner);
-        let (region, rng) = (context.get_region_peers(), &mut context.rng);
-        let nearest = ((connected - region)
-            .iter()
-            .sample(rng, SOURCE_SAMPLE_COUNT)
-            .into_iter())
-        .min_by_key(|peer| links.estimate_round_trip(*peer));
-        let mut to = NodeSet::from_iter(
-            nearest
-                .into_iter()
-                .chain((connected & region).iter().choose(rng)),
-        );
-        if to.is_empty() {
-            to = sources.iter().choose(rng).into_iter().collect();
+        if !context.has_expired(noticed_at, REPAIR_TIMEOUT) {
+            return;
         }
-        to |= NodeSet::from_node(owner) & links.get_peers();
+        let reporters: NodeSet = lane.iter_leads(after).map(|(node, _)| node).collect();
+        let sources = (self.header_senders | reporters) & context.get_other_nodes();
+        let (region, owner_only) = (context.get_region_peers(), NodeSet::from_node(owner));
+        let mut to = NodeSet::default();
+        if self.region_fetch.poll_retry(ranking, now) {
+            to = ranking.choose_sources(context, links, sources & region, 1);
+            self.region_fetch = Fetch {
+                unanswered: to,
+                retry_at: now + context.scale_timeout(POLL_INTERVAL),
+            };
+        }
+        let turn = (list_earlier_fetchers(context, owner) - ranking.failed).len() as u32;
+        if context.has_expired(noticed_at, REPAIR_TIMEOUT * (turn + 1))
+            && self.remote_fetch.poll_retry(ranking, now)
+        {
+            let remote = sources - region - owner_only;
+            let connected = Some(remote & links.get_peers()).filter(|peers| !peers.is_empty());
+            let chosen = ranking.choose_sources(
+                context,
+                links,
+                connected.unwrap_or(remote),
+                UNPROVEN_SOURCE_COUNT,
+            );
+            self.remote_fetch = Fetch {
+                unanswered: chosen,
+                retry_at: now + context.scale_timeout(RETRY_TIMEOUT),
+            };
+            self.remote_sources = chosen;
+            to |= chosen | (owner_only & (links.get_peers() | sources));
+        }
         for peer in to.iter() {
             context.outbox.push_action(Action::GrantWindow(peer));
         }
-        self.fetched_from = to;
-        self.next_fetch_at = context.now + context.scale_timeout(RETRY_TIMEOUT);
-        let message = Message::LaneFetch {
-            owner,
-            after,
-            before,
-        };
-        context.outbox.multicast(to, message);
+        let fetch = LaneFetch::new(owner, after, lane.iter_positions());
+        context.outbox.multicast(to, Message::LaneFetch(fetch));
     }
 }
 
 /// A fetched batch is passed on to the whole region, so its nodes take turns. The proposer goes first.
-fn compute_fetch_timeout(context: &Context, owner: NodeIndex) -> Duration {
+fn list_earlier_fetchers(context: &Context, owner: NodeIndex) -> NodeSet {
     let region = context.cluster.get_region(context.node);
-    let turn = iter_forwarder_candidates(&context.cluster, owner, region)
-        .skip(1)
+    iter_forwarder_candidates(&context.cluster, owner, region)
         .take_while(|node| *node != context.node && context.get_proposer() != Some(context.node))
-        .count();
-    REPAIR_TIMEOUT * (turn as u32 + 1)
+        .skip(1)
+        .collect()
 }
 
 impl Repair {
@@ -113,11 +188,37 @@ impl Repair {
         Self {
             lanes: Vec::from_iter((0..cluster.get_node_count()).map(|_| LaneRepair::default())),
             reported: NodeSet::default(),
+            ranking: Ranking::default(),
         }
     }
 
-    pub fn has_fetched_from(&self, owner: NodeIndex, peer: NodeIndex) -> bool {
-        self.lanes[usize::from(owner)].fetched_from.contains(peer)
+    /// Records a batch of `owner` from `sender`, and returns whether it answers a fetch for the region.
+    /// `is_new` says that this node has lacked it.
+    pub fn record_batch(
+        &mut self,
+        context: &Context,
+        owner: NodeIndex,
+        sender: NodeIndex,
+        is_new: bool,
+    ) -> bool {
+        let repair = &mut self.lanes[usize::from(owner)];
+        let is_remote_answer = repair.remote_sources.contains(sender);
+        repair.region_fetch.unanswered.remove(sender);
+        repair.remote_fetch.unanswered.remove(sender);
+        if is_remote_answer && is_new {
+            self.ranking
+                .record_failure(list_earlier_fetchers(context, owner));
+        }
+        if is_remote_answer || (is_new && !repair.missing.is_empty() && sender != owner) {
+            self.ranking.proven.insert(sender);
+            self.ranking.failed.remove(sender);
+        }
+        is_remote_answer
+    }
+
+    /// Ends the repair of a lane that has been closed.
+    pub fn remove_lane(&mut self, owner: NodeIndex) {
+        self.lanes[usize::from(owner)] = LaneRepair::default();
     }
 
     pub fn record_report(&mut self, lanes: NodeSet) {
@@ -131,9 +232,10 @@ impl Repair {
         sender: NodeIndex,
         header: &LaneHeader,
     ) {
-        if header.position > lane.find_gap().0 {
+        if header.position > lane.find_last_contiguous() {
             let repair = &mut self.lanes[usize::from(header.owner)];
-            (repair.record_missing(header.position, context.now).sources).insert(sender);
+            repair.record_missing(header.position, context.now);
+            repair.header_senders.insert(sender);
         }
     }
 
@@ -141,7 +243,7 @@ impl Repair {
         let max_faulty_count = context.cluster.get_max_faulty_count();
         for owner in std::mem::take(&mut self.reported).iter() {
             let lane = &lanes[usize::from(owner)];
-            let position = lane.find_gap().0;
+            let position = lane.find_last_contiguous();
             let mut leads: Vec<_> = lane.iter_leads(position).map(|(_, lead)| lead).collect();
             // At least one honest node is this far ahead.
             if let Some(index) = leads.len().checked_sub(max_faulty_count + 1) {
@@ -150,8 +252,8 @@ impl Repair {
             }
         }
         for (owner, (repair, lane)) in (0..).zip(self.lanes.iter_mut().zip(lanes)) {
-            if repair.missing.is_some() {
-                repair.fetch_missing(context, links, owner, lane);
+            if !repair.missing.is_empty() {
+                repair.fetch_missing(context, links, &mut self.ranking, (owner, lane));
             }
         }
         self.send_unproposed_headers(context, lanes);

@@ -9,10 +9,14 @@ use curlew_types::Request;
 
 use super::Batch;
 use super::tracker::RequestTracker;
-use super::window::Window;
+use super::window::{RecentSum, Window};
 use crate::context::Context;
+use crate::hold_timer::HoldTimer;
 use crate::message::{BatchBody, Message};
-use crate::tuning::{DECISION_TIMEOUT, EFFICIENT_BATCH_BYTES, get_forward_interval};
+use crate::tuning::{DECISION_TIMEOUT, EFFICIENT_BATCH_BYTES, HOLD_INTERVAL, get_forward_interval};
+
+/// About ten requests. Fewer say nothing about the proposer.
+const MIN_SAMPLE_BYTES: usize = 1 << 10;
 
 struct Forward {
     batch: Batch,
@@ -28,6 +32,11 @@ pub(super) struct Forwarder {
     unproposed_bytes: usize,
     proposed: VecDeque<Forward>,
     pub window: Window,
+    /// The small requests of this term, and those of them that have taken the lane.
+    small: RecentSum,
+    bypassed: RecentSum,
+    /// Gives a new proposer time to reopen the windows, and more after each repeated change.
+    term_hold: HoldTimer,
 }
 
 impl Forwarder {
@@ -39,6 +48,9 @@ impl Forwarder {
             unproposed_bytes: 0,
             proposed: VecDeque::new(),
             window: Window::new(DECISION_TIMEOUT, min_window_bytes),
+            small: RecentSum::new(HOLD_INTERVAL),
+            bypassed: RecentSum::new(HOLD_INTERVAL),
+            term_hold: HoldTimer::default(),
         }
     }
 
@@ -63,10 +75,12 @@ impl Forwarder {
         self.next_forward_at = context.now + get_forward_interval(&context.cluster);
         let mut requests = std::mem::take(&mut self.queued);
         if let Some(proposer) = context.get_proposer().filter(|_| is_progressing) {
+            let (mut small_bytes, previous_bytes) = (0, self.unproposed_bytes);
             let forwarded = requests.extract_if(.., |request| {
                 let byte_count = BatchBody::measure_request(request);
-                let is_forwarded = byte_count <= EFFICIENT_BATCH_BYTES
-                    && self.unproposed_bytes < self.window.get_byte_count();
+                let is_small = byte_count <= EFFICIENT_BATCH_BYTES;
+                let is_forwarded = is_small && self.unproposed_bytes < self.window.get_byte_count();
+                small_bytes += byte_count * usize::from(is_small);
                 self.unproposed_bytes += byte_count * usize::from(is_forwarded);
                 is_forwarded
             });
@@ -75,6 +89,9 @@ impl Forwarder {
                 let sent_at = context.now;
                 self.unproposed.push_back(Forward { batch, sent_at });
             }
+            let forwarded_bytes = self.unproposed_bytes - previous_bytes;
+            self.small.add_bytes(small_bytes, context.now);
+            (self.bypassed).add_bytes(small_bytes - forwarded_bytes, context.now);
         }
         requests
     }
@@ -130,13 +147,29 @@ impl Forwarder {
         requests.retain(|request| tracker.contains(request));
         if !requests.is_empty() {
             self.window.record_late_acknowledgment(now);
+            let sizes = requests
+                .iter()
+                .map(|request| BatchBody::measure_request(request));
+            self.bypassed.add_bytes(sizes.sum(), now);
         }
+        self.small.remove_expired(context);
+        self.bypassed.remove_expired(context);
         self.record_proposal(tracker, now);
         requests
     }
 
+    /// Returns whether most small requests have recently needed the lane.
+    pub fn is_mostly_bypassed(&self, now: Duration) -> bool {
+        !self.term_hold.is_active(now)
+            && 2 * self.bypassed.get_byte_count() > self.small.get_byte_count()
+            && self.small.get_byte_count() >= MIN_SAMPLE_BYTES
+    }
+
     /// Returns the requests that the former proposer has not proposed. The window stays as it is.
-    pub fn enter_term(&mut self) -> Vec<Request> {
+    pub fn enter_term(&mut self, now: Duration) -> Vec<Request> {
+        (self.small, self.bypassed) =
+            (RecentSum::new(HOLD_INTERVAL), RecentSum::new(HOLD_INTERVAL));
+        self.term_hold.restart(now);
         self.unproposed_bytes = 0;
         list_requests(self.unproposed.drain(..))
     }

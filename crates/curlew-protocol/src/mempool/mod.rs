@@ -135,6 +135,13 @@ impl Mempool {
             || (self.boot_requests).has_overdue_request(context, safety.get_chain())
     }
 
+    /// Returns whether the proposer leaves most small requests to the lanes, although those show no overload.
+    pub fn is_forwarding_ignored(&self, context: &Context) -> bool {
+        self.forwarder.is_mostly_bypassed(context.now)
+            && !self.writer.is_delayed(context)
+            && context.congested_peers.is_empty()
+    }
+
     /// `obstacle` says why this node cannot get any request decided.
     pub fn submit_requests(
         &mut self,
@@ -177,7 +184,8 @@ impl Mempool {
         self.store.enter_term();
         self.lanes.enter_term(context);
         self.ingress.enter_term(context.now);
-        self.writer.add_late_requests(self.forwarder.enter_term());
+        self.writer
+            .add_late_requests(self.forwarder.enter_term(context.now));
         self.boot_requests.enter_term(context);
     }
 

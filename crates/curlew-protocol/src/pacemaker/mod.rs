@@ -27,6 +27,7 @@ use crate::tuning::{
 pub(crate) struct Observations {
     pub heard_at: Option<Duration>,
     pub has_overdue_request: bool,
+    pub is_forwarding_ignored: bool,
     /// The timestamp of the term's newest proposal is too far ahead for a vote.
     pub is_proposal_early: bool,
     /// Moving the proposer would interrupt the drain of a backlog.
@@ -215,6 +216,8 @@ impl Pacemaker {
             Some("no fresh certificate has arrived")
         } else if observations.has_overdue_request && has_expired(None, DECISION_TIMEOUT) {
             Some("a request is overdue")
+        } else if observations.is_forwarding_ignored {
+            Some("the proposer ignores most forwards")
         } else {
             None
         }

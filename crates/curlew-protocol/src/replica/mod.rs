@@ -294,6 +294,7 @@ impl Replica {
         let observations = Observations {
             heard_at: self.dissemination.proposer_heard_at,
             has_overdue_request: has_overdue_request(self),
+            is_forwarding_ignored: self.mempool.is_forwarding_ignored(&self.context),
             is_proposal_early: (self.dissemination.proposals.get_newest()).is_some_and(|stored| {
                 let header = &stored.signed.header;
                 header.height.term == self.context.get_term()

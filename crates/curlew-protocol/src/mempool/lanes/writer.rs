@@ -13,8 +13,8 @@ use crate::mempool::window::Window;
 use crate::mempool::{Batch, BatchStore};
 use crate::message::{BatchBody, BatchId, LaneHeader, MAX_LANE_LENGTH, Message};
 use crate::tuning::{
-    DECISION_TIMEOUT, LAG_TIMEOUT, MAX_BATCH_BYTES, RETENTION_TIMEOUT, RETRY_TIMEOUT,
-    get_batch_interval,
+    DECISION_TIMEOUT, HOLD_INTERVAL, LAG_TIMEOUT, MAX_BATCH_BYTES, RETENTION_TIMEOUT,
+    RETRY_TIMEOUT, get_batch_interval,
 };
 
 /// The batches that are not settled hold at most this many windows.
@@ -42,6 +42,8 @@ pub(in crate::mempool) struct LaneWriter {
     pub window: Window,
     /// A delay before this time was caused by a missing quorum.
     quorum_lacked_at: Duration,
+    /// When a quorum last took over `DECISION_TIMEOUT` to report, or a request waited that long for room.
+    delayed_at: Option<Duration>,
     next_header_at: Duration,
     /// For each region, the node that has asked to be its forwarder, and when.
     subscribers: Vec<Option<(NodeIndex, Duration)>>,
@@ -72,6 +74,7 @@ impl LaneWriter {
             unsettled: VecDeque::new(),
             window: Window::new(DECISION_TIMEOUT, min_window_bytes),
             quorum_lacked_at: Duration::ZERO,
+            delayed_at: None,
             next_header_at: Duration::ZERO,
             subscribers: vec![None; cluster.get_region_count()],
             subscriptions: vec![HoldTimer::default(); cluster.get_node_count()],
@@ -89,7 +92,15 @@ impl LaneWriter {
     /// Removes and returns the requests that have found no room in the window in time.
     pub fn take_expired_requests(&mut self, context: &Context) -> Vec<Request> {
         let is_expired = |(_, time): &mut (_, _)| context.has_expired(*time, DECISION_TIMEOUT);
-        std::iter::from_fn(|| Some(self.queued.pop_front_if(is_expired)?.0)).collect()
+        let expired = std::iter::from_fn(|| Some(self.queued.pop_front_if(is_expired)?.0));
+        expired
+            .inspect(|_| self.delayed_at = Some(context.now))
+            .collect()
+    }
+
+    /// Returns whether the links or the other nodes have recently been slow to take this lane's batches.
+    pub fn is_delayed(&self, context: &Context) -> bool {
+        (self.delayed_at).is_some_and(|time| context.now < time + HOLD_INTERVAL)
     }
 
     pub fn record_missing_quorum(&mut self, now: Duration) {
@@ -142,6 +153,9 @@ impl LaneWriter {
             }
             (self.window).record_acknowledgment(own.batch.get_body().get_byte_count(), context.now);
             let started_at = own.written_at.max(self.quorum_lacked_at);
+            if context.has_expired(started_at, DECISION_TIMEOUT) {
+                self.delayed_at = Some(context.now);
+            }
             if context.has_expired(started_at, DECISION_TIMEOUT + RETRY_TIMEOUT) {
                 self.window.record_late_acknowledgment(context.now);
             }

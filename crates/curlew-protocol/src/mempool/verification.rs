@@ -257,10 +257,10 @@ impl VerificationJob {
         mut requests: impl ExactSizeIterator<Item = &'a WireRequest> + Clone,
     ) -> Result<bool, Misbehavior> {
         let has_boot_request =
-            (requests.clone()).any(|request| request.get_boot_record().is_some());
+            (requests.clone()).any(|request| request.get_node_record().is_some());
         check_format(
             !has_boot_request || matches!(origin, Origin::Proposed | Origin::Nacked(_)),
-            "an ingress's batch holds a boot request",
+            "an ingress's batch holds a boot request or a tick",
         )?;
         Ok(match origin {
             // An honest proposer has dropped the decided requests. A random sample finds padding,

@@ -9,6 +9,7 @@ mod forwarding;
 mod lane_forks;
 mod lane_owners;
 mod latency_promise;
+mod leases;
 mod load;
 mod narrow_links;
 mod peer_states;

@@ -335,5 +335,5 @@ impl Entry {
 }
 
 fn is_allowed_in_lane(batch: &Batch) -> bool {
-    (batch.get_requests().iter()).all(|request| request.get_boot_record().is_none())
+    (batch.get_requests().iter()).all(|request| request.get_node_record().is_none())
 }

@@ -24,8 +24,9 @@ pub(crate) struct Context {
     pub term: Option<(TermCertificate, NodeIndex)>,
     /// The current bound on a one-way delay. Only the pacemaker sets it.
     pub delay_bound: Duration,
-    /// The peers of the last `Event::Congested`.
+    /// The peers of the last `Event::Congested` for stream messages, and those for any messages.
     pub congested_peers: NodeSet,
+    pub backlogged_peers: NodeSet,
     pub outbox: Outbox,
     pub penalties: Penalties,
     pub counters: Counters,
@@ -43,6 +44,7 @@ impl Context {
             term: None,
             delay_bound: DELTA,
             congested_peers: NodeSet::default(),
+            backlogged_peers: NodeSet::default(),
             outbox: Outbox::default(),
             penalties: Penalties::default(),
             counters: Counters::default(),

@@ -49,8 +49,11 @@ pub enum Event {
     Timer,
     Connected(NodeIndex),
     Disconnected(NodeIndex),
-    /// From now on, exactly these peers' links lack the bandwidth for the messages queued to them.
-    Congested(NodeSet),
+    /// From now on, exactly these peers' links lack the bandwidth for the queued messages of each priority.
+    Congested {
+        stream: NodeSet,
+        bulk: NodeSet,
+    },
     /// `bytes` arrived from the authenticated peer `from`.
     Message {
         from: NodeIndex,

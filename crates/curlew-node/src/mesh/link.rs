@@ -111,11 +111,11 @@ impl Link {
         self.is_up
     }
 
-    /// Whether the path's bandwidth delays stream messages by more than Δ.
-    pub fn is_congested(&self, now: Instant) -> bool {
+    /// Whether the path's bandwidth delays messages of `class` by more than Δ.
+    pub fn is_congested(&self, class: Class, now: Instant) -> bool {
         let max_age = self.quic.connection.min_rtt() + curlew_types::DELTA;
         self.is_up
-            && (self.outbox).has_message_older_than(Class::Stream, max_age, now)
+            && (self.outbox).has_message_older_than(class, max_age, now)
             && self.congestion.lock_state().is_window_reduced()
     }
 

@@ -78,7 +78,7 @@ pub(super) struct Worker {
     /// Peers whose link has unprocessed input or unsent output.
     dirty_peers: NodeSet,
     /// As last reported to the protocol.
-    congested_peers: NodeSet,
+    congested_peers: [NodeSet; 2],
     /// Links fail together, so after one failure all have the minimum keep-alive interval until then.
     fast_keep_alive_until: Instant,
     /// The proposer when the links were last polled.
@@ -128,7 +128,7 @@ impl Worker {
             deadlines: vec![None; nodes.len()],
             buffered_bytes: vec![0; nodes.len()],
             dirty_peers: NodeSet::default(),
-            congested_peers: NodeSet::default(),
+            congested_peers: Default::default(),
             fast_keep_alive_until: now,
             proposer: None,
             commands,
@@ -354,12 +354,15 @@ impl Worker {
     }
 
     fn report_congestion(&mut self, now: Instant) {
-        let is_congested = |index: &NodeIndex| {
-            (self.peers[usize::from(*index)].link.iter()).any(|link| link.is_congested(now))
-        };
-        let peers = self.other_nodes.iter().filter(is_congested).collect();
+        let peers @ [stream, bulk] = [Class::Stream, Class::Bulk].map(|class| {
+            let is_congested = |index: &NodeIndex| {
+                (self.peers[usize::from(*index)].link.iter())
+                    .any(|link| link.is_congested(class, now))
+            };
+            self.other_nodes.iter().filter(is_congested).collect()
+        });
         if std::mem::replace(&mut self.congested_peers, peers) != peers {
-            self.inbox.push_event(Event::Congested(peers));
+            self.inbox.push_event(Event::Congested { stream, bulk });
         }
     }
 

@@ -44,8 +44,8 @@ use crate::context::Context;
 use crate::dissemination::Links;
 use crate::recent_ids::RecentIds;
 use crate::tuning::{
-    DELTA, EFFICIENT_BATCH_BYTES, PEAK_BYTES_PER_SECOND, REQUEST_LIFETIME, VERIFICATION_INTERVAL,
-    get_min_tick,
+    DELTA, EFFICIENT_BATCH_BYTES, OVERDUE_TIMEOUT, PEAK_BYTES_PER_SECOND, REQUEST_LIFETIME,
+    VERIFICATION_INTERVAL, get_min_tick,
 };
 
 /// A request that was proposed before these is found in the table instead.
@@ -71,6 +71,8 @@ pub(crate) struct Mempool {
     /// The heights at which the chain took its most recent requests.
     proposed_heights: RecentIds<Height>,
     next_queue_job_at: Duration,
+    /// See [`Self::is_forwarding_ignored`].
+    bypassed_since: Option<Duration>,
 }
 
 /// Returns the minimums of the forward window and of the lane's: half a second and a second of this
@@ -99,6 +101,7 @@ impl Mempool {
             verifier: Verifier::new(),
             proposed_heights: RecentIds::new(PROPOSED_ID_COUNT),
             next_queue_job_at: Duration::ZERO,
+            bypassed_since: None,
         }
     }
 
@@ -135,11 +138,9 @@ impl Mempool {
             || (self.boot_requests).has_overdue_request(context, safety.get_chain())
     }
 
-    /// Returns whether the proposer leaves most small requests to the lanes, although those show no overload.
+    /// Returns whether the proposer keeps leaving most small requests to the lanes, although those show no overload.
     pub fn is_forwarding_ignored(&self, context: &Context) -> bool {
-        self.forwarder.is_mostly_bypassed(context.now)
-            && !self.writer.is_delayed(context)
-            && context.congested_peers.is_empty()
+        (self.bypassed_since).is_some_and(|time| context.has_expired(time, OVERDUE_TIMEOUT))
     }
 
     /// `obstacle` says why this node cannot get any request decided.
@@ -175,9 +176,13 @@ impl Mempool {
     pub fn enter_term(&mut self, context: &mut Context, safety: &Safety) {
         self.is_proposing = context.get_proposer() == Some(context.node);
         self.intake = Intake::default();
+        self.bypassed_since = None;
         if self.is_proposing {
             self.has_proposed_since_adoption = true;
             self.intake.restart(safety, context.now);
+            if self.writer.is_delayed(context) {
+                self.intake.record_congestion(context.now);
+            }
         }
         self.retrieval = Retrieval::new(&context.cluster);
         self.queue = VerificationQueue::default();
@@ -284,6 +289,10 @@ impl Mempool {
         }
         let expired = self.writer.take_expired_requests(context);
         self.ingress.refuse_as_overloaded(context, &expired);
+        let is_bypassed = self.forwarder.is_mostly_bypassed(context.now)
+            && !self.writer.is_delayed(context)
+            && context.backlogged_peers.is_empty();
+        self.bypassed_since = is_bypassed.then(|| self.bypassed_since.unwrap_or(context.now));
         if !has_quorum {
             self.forwarder.window.forget_late_acknowledgment();
             self.writer.record_missing_quorum(context.now);

@@ -64,8 +64,15 @@ impl Window {
 
     /// Never zero, so one item of any size always fits.
     pub fn get_byte_count(&self) -> usize {
-        let min_bytes = (self.min_bytes as f64 * self.recovery) as usize;
-        self.acknowledged.get_byte_count().max(min_bytes).max(1)
+        self.acknowledged
+            .get_byte_count()
+            .max(self.get_min_bytes())
+            .max(1)
+    }
+
+    /// Returns the part of the minimum that has returned.
+    pub fn get_min_bytes(&self) -> usize {
+        (self.min_bytes as f64 * self.recovery) as usize
     }
 
     pub fn get_recovery(&self) -> f64 {

@@ -7,8 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 pub use curlew_safety::{BatchBody, BatchId};
 use curlew_types::{
-    Evidence, Height, NodeSet, PartialCertificate, SignedProposal, TermVote, Vote,
-    WireCertificate, WireRequest, WireTermCertificate, encode_borsh,
+    Evidence, Height, NodeSet, PartialCertificate, SignedProposal, TermVote, Vote, WireCertificate,
+    WireRequest, WireTermCertificate, encode_borsh,
 };
 
 pub use self::envelope::Envelope;
@@ -171,8 +171,9 @@ impl Message {
             Self::Proposal(proposal) if proposal.is_for_region || !proposal.batches.is_empty() => {
                 Priority::Stream
             }
+            // Nothing that a quorum lacks may delay a certificate.
+            Self::LaneBatch { .. } => Priority::Bulk,
             Self::Forward(_)
-            | Self::LaneBatch { .. }
             | Self::Batches(_)
             | Self::Nack(_)
             | Self::CatchUp(_)

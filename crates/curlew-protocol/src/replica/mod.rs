@@ -95,7 +95,9 @@ impl Replica {
             Event::Timer => self.handle_timer(),
             Event::Connected(peer) => self.handle_connection(peer),
             Event::Disconnected(peer) => self.dissemination.links.mark_down(peer),
-            Event::Congested(peers) => context.congested_peers = peers,
+            Event::Congested { stream, bulk } => {
+                (context.congested_peers, context.backlogged_peers) = (stream, stream | bulk)
+            }
             Event::Message { from, bytes } => self.receive_bytes(from, &bytes),
             Event::Submit(requests) => self.submit_requests(requests),
             Event::Synced { record_count } => context.outbox.queue.release_synced(record_count),

@@ -72,7 +72,7 @@ pub(super) struct Queues {
     was_timer_last: bool,
     next_status_at: Duration,
     granted_until: BTreeMap<NodeIndex, Duration>,
-    congested_peers: NodeSet,
+    congested_peers: [NodeSet; 2],
     send_queues: BTreeMap<ProcessIndex, SendQueue>,
 }
 
@@ -86,7 +86,7 @@ impl Queues {
             was_timer_last: false,
             next_status_at: Duration::ZERO,
             granted_until: BTreeMap::new(),
-            congested_peers: NodeSet::default(),
+            congested_peers: Default::default(),
             send_queues: BTreeMap::new(),
         }
     }
@@ -204,11 +204,13 @@ impl Simulator {
             let status = running.machine.get_status();
             queues.inbox.set_proposer(status.proposer);
             running.admission.set_load(status.load);
-            let peers = (queues.send_queues.iter())
-                .filter_map(|(peer, queue)| queue.is_congested(now).then_some(*peer))
-                .collect();
+            let peers @ [stream, bulk] = [Priority::Stream, Priority::Bulk].map(|priority| {
+                (queues.send_queues.iter())
+                    .filter_map(|(peer, queue)| queue.is_congested(priority, now).then_some(*peer))
+                    .collect()
+            });
             if std::mem::replace(&mut queues.congested_peers, peers) != peers {
-                queues.inbox.push_event(Event::Congested(peers));
+                queues.inbox.push_event(Event::Congested { stream, bulk });
             }
         }
         let is_timer_due = running.machine.get_deadline() <= now - process.started_at;

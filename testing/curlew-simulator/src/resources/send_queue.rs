@@ -88,10 +88,11 @@ impl SendQueue {
         }
     }
 
-    /// Whether the bandwidth, and not the window, delays stream messages by more than Δ.
-    pub fn is_congested(&self, now: Duration) -> bool {
-        let [_, stream, _] = &self.classes;
-        (self.busy_until >= now || self.is_held_back) && stream.is_older_than(DELTA, now)
+    /// Whether the bandwidth, and not the window, delays messages of `priority` by more than Δ.
+    pub fn is_congested(&self, priority: Priority, now: Duration) -> bool {
+        (self.busy_until >= now || self.is_held_back)
+            && (self.classes.iter().zip(CLASSES))
+                .any(|(queue, (class, _))| class == priority && queue.is_older_than(DELTA, now))
     }
 
     pub fn is_empty(&self) -> bool {

@@ -166,7 +166,6 @@ fn keep_latency_promise_when_quorum_needs_long_catch_up() {
 }
 
 #[test]
-#[should_panic(expected = "overloaded links collapse")]
 fn keep_throughput_under_sustained_overload_of_links() {
     // A link carries about 580 requests/s.
     let arguments = "healthy --nodes 4 --rate 1500 --link-mbit-s 0.5 --gateways --duration-s 10";

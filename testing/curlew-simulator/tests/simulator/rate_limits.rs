@@ -90,7 +90,6 @@ fn count_decided_requests_after_shifting_partition(voter_offset: NodeIndex) -> R
 }
 
 #[test]
-#[should_panic(expected = "C12 is violated")]
 fn limit_operator_whose_request_has_votes_of_earlier_term() {
     let counts =
         [1, 2, 3].map(|offset| count_decided_requests_after_shifting_partition(offset).unwrap());

@@ -286,7 +286,7 @@ impl Lanes {
             return;
         };
         // What the peer lacks may be queued, and another copy would delay it further.
-        if context.congested_peers.contains(peer) {
+        if context.backlogged_peers.contains(peer) {
             return;
         }
         if let Some(header) = lane.get_base_header_above(fetch.after) {

@@ -276,7 +276,7 @@ impl Repair {
             }
         }
         if !headers.is_empty() {
-            let to = (to & context.get_other_nodes()) - context.congested_peers;
+            let to = (to & context.get_other_nodes()) - context.backlogged_peers;
             context.outbox.multicast(to, Message::LaneHeaders(headers));
         }
     }

@@ -17,8 +17,6 @@ use crate::tuning::{
     RETRY_TIMEOUT, get_batch_interval,
 };
 
-/// The batches that are not settled hold at most this many windows.
-const MAX_UNSETTLED_WINDOW_COUNT: usize = 3;
 /// Exceeds the positions that an earlier process may have signed above those that this one has seen.
 const RESTART_POSITION_GAP: u64 = 1 << 20;
 
@@ -126,7 +124,9 @@ impl LaneWriter {
             unacknowledged_bytes += byte_count * usize::from(!own.is_acknowledged);
         }
         let window_bytes = self.window.get_byte_count();
-        let max_unsettled_bytes = MAX_LANE_BYTES.min(MAX_UNSETTLED_WINDOW_COUNT * window_bytes);
+        // A second window covers the time until a decision. The minimum covers a change of proposer.
+        let max_unsettled_bytes =
+            MAX_LANE_BYTES.min(2 * window_bytes + self.window.get_min_bytes());
         (window_bytes.saturating_sub(unacknowledged_bytes))
             .min(max_unsettled_bytes.saturating_sub(unsettled_bytes))
     }
@@ -148,10 +148,6 @@ impl LaneWriter {
         for own in self.unsettled.iter_mut().filter(|own| !own.is_acknowledged) {
             own.is_acknowledged = lane.is_settled(own.position)
                 || (lane.get_entry(own.position)).is_some_and(|entry| entry.reported_at.is_some());
-            if !own.is_acknowledged {
-                break;
-            }
-            (self.window).record_acknowledgment(own.batch.get_body().get_byte_count(), context.now);
             let started_at = own.written_at.max(self.quorum_lacked_at);
             if context.has_expired(started_at, DECISION_TIMEOUT) {
                 self.delayed_at = Some(context.now);
@@ -159,6 +155,10 @@ impl LaneWriter {
             if context.has_expired(started_at, DECISION_TIMEOUT + RETRY_TIMEOUT) {
                 self.window.record_late_acknowledgment(context.now);
             }
+            if !own.is_acknowledged {
+                break;
+            }
+            (self.window).record_acknowledgment(own.batch.get_body().get_byte_count(), context.now);
         }
         while (self
             .unsettled
@@ -262,7 +262,7 @@ impl LaneWriter {
             return true;
         };
         let subscription = &mut self.subscriptions[usize::from(peer)];
-        let may_replace = !context.congested_peers.contains(forwarder)
+        let may_replace = !context.backlogged_peers.contains(forwarder)
             && !subscription.is_active(now)
             && self.subscribers[region]
                 .is_none_or(|(_, time)| context.has_expired(time, RETRY_TIMEOUT));
@@ -285,7 +285,7 @@ impl LaneWriter {
             .rfind(|own| !own.is_acknowledged && context.has_expired(own.written_at, LAG_TIMEOUT))
             .and_then(|own| lane.get_entry(own.position))
             .filter(|_| context.now >= self.next_header_at)
-            .map(|entry| (entry, entry.holders | context.congested_peers));
+            .map(|entry| (entry, entry.holders | context.backlogged_peers));
         let last = (lane.get_last_entry())
             .filter(|entry| {
                 self.unsettled.is_empty() && entry.header.position == self.last_position

@@ -37,6 +37,7 @@ pub(super) struct Forwarder {
     bypassed: RecentSum,
     /// Gives a new proposer time to reopen the windows, and more after each repeated change.
     term_hold: HoldTimer,
+    term_entered_at: Duration,
 }
 
 impl Forwarder {
@@ -51,6 +52,7 @@ impl Forwarder {
             small: RecentSum::new(HOLD_INTERVAL),
             bypassed: RecentSum::new(HOLD_INTERVAL),
             term_hold: HoldTimer::default(),
+            term_entered_at: Duration::ZERO,
         }
     }
 
@@ -143,9 +145,14 @@ impl Forwarder {
             (self.proposed)
                 .pop_front_if(|forward| context.has_expired(forward.sent_at, DECISION_TIMEOUT))
         }));
-        let mut requests = list_requests(late);
-        requests.retain(|request| tracker.contains(request));
-        if !requests.is_empty() {
+        late.retain(|forward| {
+            (forward.batch.get_requests().iter()).any(|request| tracker.contains(request))
+        });
+        let is_current = late
+            .iter()
+            .any(|forward| forward.sent_at >= self.term_entered_at);
+        let requests = list_requests(late);
+        if is_current {
             self.window.record_late_acknowledgment(now);
             let sizes = requests
                 .iter()
@@ -165,12 +172,13 @@ impl Forwarder {
             && self.small.get_byte_count() >= MIN_SAMPLE_BYTES
     }
 
-    /// Returns the requests that the former proposer has not proposed. The window stays as it is.
+    /// Returns the requests that the former proposer has not proposed.
     pub fn enter_term(&mut self, now: Duration) -> Vec<Request> {
         (self.small, self.bypassed) =
             (RecentSum::new(HOLD_INTERVAL), RecentSum::new(HOLD_INTERVAL));
         self.term_hold.restart(now);
         self.unproposed_bytes = 0;
+        self.term_entered_at = now;
         list_requests(self.unproposed.drain(..))
     }
 }

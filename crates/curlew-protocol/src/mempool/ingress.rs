@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use curlew_safety::Safety;
 use curlew_table::Table;
-use curlew_types::{Author, Height, Request, View};
+use curlew_types::{Height, Request, View};
 
 use super::capacity::Capacity;
 use super::rate_limits::RateLimits;

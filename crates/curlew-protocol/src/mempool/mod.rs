@@ -172,7 +172,7 @@ impl Mempool {
     }
 
     /// A new proposer begins with its undecided batches and those that a quorum has reported. No
-    /// request is sent to it, and no window of the ingress changes.
+    /// request is sent to it.
     pub fn enter_term(&mut self, context: &mut Context, safety: &Safety) {
         self.is_proposing = context.get_proposer() == Some(context.node);
         self.intake = Intake::default();
@@ -180,9 +180,12 @@ impl Mempool {
         if self.is_proposing {
             self.has_proposed_since_adoption = true;
             self.intake.restart(safety, context.now);
-            if self.writer.is_delayed(context) {
-                self.intake.record_congestion(context.now);
-            }
+        }
+        // Without a sign of overload, the former proposer alone has made the forwards late.
+        if self.writer.is_delayed(context) {
+            self.intake.record_congestion(context.now);
+        } else {
+            self.forwarder.window.forget_late_acknowledgment();
         }
         self.retrieval = Retrieval::new(&context.cluster);
         self.queue = VerificationQueue::default();

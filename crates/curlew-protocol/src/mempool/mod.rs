@@ -134,7 +134,8 @@ impl Mempool {
         // A certified view that this node has yet to adopt may hold the batches.
         let behind_since = safety.get_certificates().iter_unadopted().last();
         let time = behind_since.map_or(context.now, |(_, time)| *time);
-        self.lanes.has_overdue_batch(context, time)
+        self.lanes
+            .has_overdue_batch(context, time, self.writer.is_delayed(context))
             || (self.boot_requests).has_overdue_request(context, safety.get_chain())
     }
 

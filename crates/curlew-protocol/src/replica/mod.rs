@@ -274,8 +274,10 @@ impl Replica {
                 &mut self.mempool.store,
             );
         }
-        if (self.dissemination.proposer.iter()).any(|proposer| proposer.is_congested(&self.context))
+        if let Some(proposer) = &mut self.dissemination.proposer
+            && proposer.is_congested(&self.context)
         {
+            proposer.pacing.record_congestion(self.context.now);
             self.mempool.intake.record_congestion(self.context.now);
         }
         let relieved_peers = self.dissemination.links.take_relieved_peers(&self.context);

@@ -10,7 +10,8 @@ use std::time::Duration;
 use curlew_types::Height;
 
 use crate::tuning::{
-    IDLE_INTERVAL, KEEP_ALIVE_INTERVAL, MAX_LOAD_TICK, RETRY_TIMEOUT, TICK_PER_HOST_COST_RATE,
+    HOLD_INTERVAL, IDLE_INTERVAL, KEEP_ALIVE_INTERVAL, MAX_LOAD_TICK, RETRY_TIMEOUT,
+    TICK_PER_HOST_COST_RATE,
 };
 
 /// Each proposal corrects the batching delay by this fraction of its interval's difference from the tick.
@@ -24,6 +25,7 @@ pub(crate) struct Pacing {
     min_tick: Duration,
     tick: Duration,
     proposed_at: Option<Duration>,
+    congested_until: Duration,
     /// The earliest deadline of the requests queued since the last proposal.
     request_deadline: Option<Duration>,
     /// Added to every deadline, and controlled so that the mean interval is the tick.
@@ -40,6 +42,7 @@ impl Pacing {
             min_tick,
             tick: min_tick,
             proposed_at: None,
+            congested_until: Duration::ZERO,
             request_deadline: None,
             batching_delay: Duration::ZERO,
             uncertified: VecDeque::new(),
@@ -77,6 +80,11 @@ impl Pacing {
         self.tick
     }
 
+    /// On full links, the proposals themselves add to the queue.
+    pub fn record_congestion(&mut self, now: Duration) {
+        self.congested_until = now + HOLD_INTERVAL;
+    }
+
     /// Records a tick at which nothing was proposed.
     pub fn skip_tick(&mut self, now: Duration) {
         self.proposed_at = Some(now);
@@ -91,6 +99,9 @@ impl Pacing {
             + host_cost as f64 / RETRY_TIMEOUT.as_secs_f64();
         let load_tick = TICK_PER_HOST_COST_RATE.mul_f64(self.host_cost_rate);
         self.min_tick = load_tick.min(MAX_LOAD_TICK).max(self.cluster_tick);
+        if now < self.congested_until {
+            self.min_tick = self.min_tick.max(KEEP_ALIVE_INTERVAL / 2);
+        }
         self.proposed_at = Some(now);
         self.batching_delay = (self.batching_delay + self.tick / BATCHING_GAIN_DIVISOR)
             .saturating_sub(interval / BATCHING_GAIN_DIVISOR)

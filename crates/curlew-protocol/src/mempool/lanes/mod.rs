@@ -80,10 +80,11 @@ impl Lanes {
     }
 
     /// Returns whether the proposer has left a reported batch undecided for too long, as of `time`.
-    /// Another node's lane gets longer, since only this node may have seen a quorum for it.
-    pub fn has_overdue_batch(&self, context: &Context, time: Duration) -> bool {
+    /// Another node's lane gets longer, since only this node may have seen a quorum for it. So does the
+    /// own one while it `is_delayed`, since the proposer may then be that far behind the quorum.
+    pub fn has_overdue_batch(&self, context: &Context, time: Duration, is_delayed: bool) -> bool {
         (0..).zip(&self.lanes).any(|(owner, lane)| {
-            let timeout = match owner == context.node {
+            let timeout = match owner == context.node && !is_delayed {
                 true => DECISION_TIMEOUT,
                 false => OVERDUE_TIMEOUT,
             };

@@ -84,7 +84,8 @@ impl Replica {
                 }
             }
             Message::Fetch(fetch) => {
-                dissemination.serve_fetch(context, safety, &mut mempool.store, sender, &fetch)?
+                dissemination.serve_fetch(context, safety, &mut mempool.store, sender, &fetch)?;
+                (mempool.lanes).send_headers(context, &mempool.store, sender, &fetch.batch_ids)
             }
             Message::Vote { vote, is_awaited } => {
                 dissemination.handle_vote(context, sender, vote, is_awaited)?;

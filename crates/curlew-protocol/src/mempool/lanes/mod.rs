@@ -15,7 +15,7 @@ use curlew_scheduling::FairQueue;
 use curlew_types::{Cluster, Height, NodeIndex, NodeSet, Request};
 use foldhash::HashSet;
 
-use self::lane::{Lane, Stage};
+use self::lane::{Entry, Lane, Stage};
 use self::repair::Repair;
 use self::reporter::Reporter;
 pub(super) use self::writer::LaneWriter;
@@ -23,7 +23,7 @@ use super::{Batch, BatchStore};
 use crate::context::Context;
 use crate::dissemination::Links;
 use crate::interface::Action;
-use crate::message::{BatchBody, LaneFetch, LaneHeader, LaneReport, Message};
+use crate::message::{BatchBody, BatchId, LaneFetch, LaneHeader, LaneReport, Message};
 use crate::misbehavior::{Misbehavior, check_format};
 use crate::tuning::{
     DECISION_TIMEOUT, EFFICIENT_BATCH_BYTES, GUARANTEED_LANE_BYTES, LAG_TIMEOUT, OVERDUE_TIMEOUT,
@@ -308,6 +308,31 @@ impl Lanes {
                 };
                 context.outbox.send(peer, message);
             }
+        }
+    }
+
+    /// Sends `peer` headers of the reported batches that it asks for by their `ids`. If it has reported
+    /// their positions, that exposes a fork before the proposer names more of that lane.
+    pub fn send_headers(
+        &self,
+        context: &mut Context,
+        store: &BatchStore,
+        peer: NodeIndex,
+        ids: &[BatchId],
+    ) {
+        let ids: HashSet<_> = ids.iter().filter(|id| store.is_replicated(id)).collect();
+        if ids.is_empty() {
+            return;
+        }
+        let is_disputed =
+            |entry: &&Entry| entry.holders.contains(peer) && ids.contains(&entry.header.batch_id);
+        let headers: Vec<_> = (self.lanes.iter())
+            .filter_map(|lane| Some(lane.iter_unsettled().find(is_disputed)?.header.clone()))
+            .collect();
+        for headers in headers.chunks(repair::MAX_HEADER_COUNT) {
+            context
+                .outbox
+                .send(peer, Message::LaneHeaders(headers.to_vec()));
         }
     }
 

@@ -7,8 +7,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use curlew_safety::{ProposalChain, Safety};
+use curlew_scheduling::FairQueue;
 use curlew_table::Table;
-use curlew_types::Request;
+use curlew_types::{NodeIndex, Request};
 
 use super::Batch;
 use super::capacity::Capacity;
@@ -40,6 +41,9 @@ pub(crate) struct Intake {
     unsealed_bytes: usize,
     /// Sealed and not yet proposed, each with the cost that it counts for in a proposal.
     sealed: VecDeque<(Batch, usize)>,
+    /// The lanes' batches that are not yet proposed, by owner and with their costs as sizes. So a lane
+    /// with a backlog delays no other.
+    reported: FairQueue<NodeIndex, Batch>,
     /// Those of `sealed` that are to be sent ahead.
     unsent: Vec<Batch>,
     /// Bounds the requests that this node sends to the voters itself, until they are decided.
@@ -55,6 +59,7 @@ impl Default for Intake {
             unsealed: Vec::new(),
             unsealed_bytes: 0,
             sealed: VecDeque::new(),
+            reported: FairQueue::default(),
             unsent: Vec::new(),
             window: Window::new(LAG_TIMEOUT, MIN_WINDOW_BYTES),
             undecided_bytes: 0,
@@ -90,11 +95,12 @@ impl Intake {
     }
 
     pub fn has_requests(&self) -> bool {
-        !self.unsealed.is_empty() || !self.sealed.is_empty()
+        !self.unsealed.is_empty() || !self.sealed.is_empty() || !self.reported.is_empty()
     }
 
     pub fn is_proposal_full(&self) -> bool {
-        self.sealed.iter().map(|(_, cost)| cost).sum::<usize>() >= MAX_PROPOSAL_COST
+        self.sealed.iter().map(|(_, cost)| cost).sum::<usize>() + self.reported.get_size()
+            >= MAX_PROPOSAL_COST
     }
 
     /// Tracks the new `request` and returns `true`, if it is within `limits`.
@@ -143,7 +149,7 @@ impl Intake {
     /// `limits`, the others go into this node's own batches.
     pub(super) fn add_reported_batch(
         &mut self,
-        batch: Batch,
+        (owner, batch): (NodeIndex, Batch),
         decided: &Table,
         limits: &mut Limits,
         now: Duration,
@@ -161,7 +167,8 @@ impl Intake {
         if !is_complete {
             (added.into_iter()).for_each(|request| self.push_unsealed(request, now));
         } else if !added.is_empty() {
-            self.sealed.push_back((batch.clone(), batch.compute_cost()));
+            self.reported
+                .push_item(owner, 0, batch.compute_cost(), batch);
         }
     }
 
@@ -178,7 +185,14 @@ impl Intake {
         std::mem::take(&mut self.unsent)
     }
 
-    /// Returns the batches of the next proposal.
+    fn pop_reported(&mut self) -> Option<(Batch, usize)> {
+        let (owner, batch) = self.reported.pop_item()?;
+        let cost = batch.compute_cost();
+        self.reported.charge_flow(owner, cost as u64);
+        Some((batch, cost))
+    }
+
+    /// Returns the batches of the next proposal. The window bounds this node's own, so they go first.
     pub fn take_proposal(&mut self) -> Vec<Batch> {
         self.seal_requests();
         self.unsent.clear();
@@ -186,7 +200,7 @@ impl Intake {
         while total_cost < MAX_PROPOSAL_COST
             && byte_count < MAX_PROPOSAL_BYTES / 2
             && batches.len() < MAX_LIST_LENGTH
-            && let Some((batch, cost)) = self.sealed.pop_front()
+            && let Some((batch, cost)) = self.sealed.pop_front().or_else(|| self.pop_reported())
         {
             byte_count += batch.get_body().get_byte_count();
             batches.push(batch);
@@ -198,9 +212,11 @@ impl Intake {
     /// Starts again from the decided view. This node's undecided batches keep their ids, since the
     /// voters hold most of them, and go into one proposal, since the voters would nack a part.
     pub fn restart(&mut self, safety: &Safety, now: Duration) {
-        let previous = std::mem::take(self);
+        let mut previous = std::mem::take(self);
+        let reported = Vec::from_iter(std::iter::from_fn(|| previous.pop_reported()));
         let decided = safety.get_decided().get_table();
-        let unproposed = previous.sealed.iter().map(|(batch, cost)| (batch, *cost));
+        let unproposed =
+            (previous.sealed.iter().chain(&reported)).map(|(batch, cost)| (batch, *cost));
         let undecided = safety.iter_undecided_batches().map(|batch| (batch, 0));
         for (batch, cost) in undecided.chain(unproposed) {
             if !batch.is_dominated_by(decided) {

@@ -44,8 +44,8 @@ use crate::context::Context;
 use crate::dissemination::Links;
 use crate::recent_ids::RecentIds;
 use crate::tuning::{
-    DELTA, EFFICIENT_BATCH_BYTES, OVERDUE_TIMEOUT, PEAK_BYTES_PER_SECOND, REQUEST_LIFETIME,
-    VERIFICATION_INTERVAL, get_min_tick,
+    DECISION_TIMEOUT, DELTA, EFFICIENT_BATCH_BYTES, OVERDUE_TIMEOUT, PEAK_BYTES_PER_SECOND,
+    REQUEST_LIFETIME, RETRY_TIMEOUT, VERIFICATION_INTERVAL, get_min_tick,
 };
 
 /// A request that was proposed before these is found in the table instead.
@@ -253,6 +253,12 @@ impl Mempool {
         self.poll_lanes(context, chain.get_base_table(), links);
         self.poll_windows(context, chain, links, has_quorum);
         (self.intake.tracker).look_up_unproposed(chain, now, |_| false);
+        if self
+            .lanes
+            .has_batch_older_than(context, DECISION_TIMEOUT + RETRY_TIMEOUT)
+        {
+            self.intake.record_congestion(now);
+        }
         self.intake.remove_decided(context, chain);
         let boot_requests = self.boot_requests.poll(context, chain);
         if self.is_proposing {
@@ -341,7 +347,8 @@ impl Mempool {
             links.get_peers(),
             |request| self.ingress.tracker.contains(request),
         );
-        self.lanes.send_reports(context);
+        self.lanes
+            .send_reports(context, self.writer.is_delayed(context));
         if self.is_proposing {
             let mut limits = Limits {
                 rates: Some(&self.rate_limits),
@@ -358,9 +365,12 @@ impl Mempool {
     fn start_jobs(&mut self, context: &mut Context, decided: &Table) {
         let (verifier, store) = (&mut self.verifier, &mut self.store);
         while verifier.start_job(context, decided, Source::Store, |_| store.take_unverified()) {}
-        while verifier.start_job(context, decided, Source::Lanes, |_| {
-            Some((Origin::Lane, self.lanes.take_unverified(store)?))
-        }) {}
+        // While the cluster lags, more jobs would take the processors from the joins and votes.
+        while (!self.lanes.is_lagging() || verifier.is_idle(Source::Lanes))
+            && verifier.start_job(context, decided, Source::Lanes, |_| {
+                Some((Origin::Lane, self.lanes.take_unverified(store)?))
+            })
+        {}
         while self.queue.get_byte_count() > 0
             && (context.now >= self.next_queue_job_at
                 || self.queue.get_byte_count() >= EFFICIENT_BATCH_BYTES)

@@ -97,6 +97,10 @@ impl Verifier {
         self.job_counts[source as usize] < MAX_JOB_COUNT
     }
 
+    pub fn is_idle(&self, source: Source) -> bool {
+        self.job_counts[source as usize] == 0
+    }
+
     pub fn get_queue_bytes(&self) -> usize {
         self.queue_bytes
     }

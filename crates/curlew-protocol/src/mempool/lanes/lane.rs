@@ -270,13 +270,19 @@ impl Lane {
     }
 
     /// Appends the verified batches that a quorum has reported, each once in `term`.
-    pub fn take_reported(&mut self, store: &BatchStore, term: u64, batches: &mut Vec<Batch>) {
+    pub fn take_reported(
+        &mut self,
+        store: &BatchStore,
+        term: u64,
+        batches: &mut Vec<(NodeIndex, Batch)>,
+    ) {
         for (_, entry) in self.entries.range_mut(..=self.verified_position) {
             if entry.reported_at.is_some()
                 && entry.stage != Stage::Settled
                 && std::mem::replace(&mut entry.taken_term, term) != term
             {
-                batches.extend(store.get_batch(&entry.header.batch_id).ok().cloned());
+                let batch = store.get_batch(&entry.header.batch_id).ok();
+                batches.extend(batch.map(|batch| (entry.header.owner, batch.clone())));
             }
         }
     }

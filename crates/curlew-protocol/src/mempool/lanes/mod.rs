@@ -43,6 +43,8 @@ pub(crate) struct Lanes {
     proposable: NodeSet,
     /// A batch that a quorum reported `LAG_TIMEOUT` ago is undecided.
     is_lagging: bool,
+    oldest_reported_at: Option<Duration>,
+    term_entered_at: Duration,
     /// The lowest height whose certificate would settle a batch.
     awaited_height: Option<Height>,
     reporter: Reporter,
@@ -61,6 +63,8 @@ impl Lanes {
             may_verify: false,
             proposable: NodeSet::default(),
             is_lagging: false,
+            oldest_reported_at: None,
+            term_entered_at: Duration::ZERO,
             awaited_height: None,
             reporter: Reporter::default(),
             repair: Repair::new(cluster),
@@ -79,6 +83,11 @@ impl Lanes {
         self.awaited_height
     }
 
+    /// Returns whether a batch that a quorum reported `timeout` ago was undecided at the last poll.
+    pub fn has_batch_older_than(&self, context: &Context, timeout: Duration) -> bool {
+        (self.oldest_reported_at).is_some_and(|time| context.has_expired(time, timeout))
+    }
+
     /// Returns whether the proposer has left a reported batch undecided for too long, as of `time`.
     /// Another node's lane gets longer, since only this node may have seen a quorum for it. So does the
     /// own one while it `is_delayed`, since the proposer may then be that far behind the quorum.
@@ -90,7 +99,9 @@ impl Lanes {
             };
             (lane.iter_unsettled().next())
                 .and_then(|entry| entry.reported_at)
-                .is_some_and(|reported_at| time >= reported_at + context.scale_timeout(timeout))
+                .is_some_and(|reported_at| {
+                    time >= reported_at.max(self.term_entered_at) + context.scale_timeout(timeout)
+                })
         })
     }
 
@@ -163,6 +174,7 @@ impl Lanes {
     }
 
     pub fn enter_term(&mut self, context: &Context) {
+        self.term_entered_at = context.now;
         self.proposable = context.cluster.get_all_nodes();
         self.reporter.repeat_report();
     }
@@ -373,7 +385,11 @@ impl Lanes {
     }
 
     /// Returns the verified batches that a quorum has reported, each once in a term.
-    pub fn take_reported(&mut self, context: &Context, store: &BatchStore) -> Vec<Batch> {
+    pub fn take_reported(
+        &mut self,
+        context: &Context,
+        store: &BatchStore,
+    ) -> Vec<(NodeIndex, Batch)> {
         let mut batches = Vec::new();
         for owner in std::mem::take(&mut self.proposable).iter() {
             self.lanes[usize::from(owner)].take_reported(store, context.get_term(), &mut batches);
@@ -452,8 +468,8 @@ impl Lanes {
                 .flatten()
                 .min();
         }
-        self.is_lagging =
-            oldest_reported_at.is_some_and(|time| context.has_expired(time, LAG_TIMEOUT));
+        self.oldest_reported_at = oldest_reported_at;
+        self.is_lagging = self.has_batch_older_than(context, LAG_TIMEOUT);
         if self.is_lagging {
             self.reporter.repeat_stale_report(context);
         }
@@ -467,7 +483,7 @@ impl Lanes {
         self.reporter.get_deadline()
     }
 
-    pub fn send_reports(&mut self, context: &mut Context) {
-        self.reporter.send_reports(context, &self.lanes);
+    pub fn send_reports(&mut self, context: &mut Context, is_delayed: bool) {
+        self.reporter.send_reports(context, &self.lanes, is_delayed);
     }
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use curlew_types::{NodeIndex, NodeSet};
 
 use super::lane::Lane;
+use super::writer::stretch_interval;
 use crate::context::Context;
 use crate::message::{LaneReport, Message};
 use crate::tuning::{LAG_TIMEOUT, get_forward_interval, get_report_interval};
@@ -45,7 +46,7 @@ impl Reporter {
         deadlines.into_iter().flatten().min()
     }
 
-    pub fn send_reports(&mut self, context: &mut Context, lanes: &[Lane]) {
+    pub fn send_reports(&mut self, context: &mut Context, lanes: &[Lane], is_delayed: bool) {
         let now = context.now;
         if self.get_deadline().is_none_or(|deadline| now < deadline) {
             return;
@@ -58,10 +59,12 @@ impl Reporter {
             .collect();
         let mut to = NodeSet::from_iter(context.get_proposer()) & context.get_other_nodes();
         self.is_proposer_report_due = false;
-        self.next_proposer_report_at = now + get_forward_interval(&context.cluster);
+        self.next_proposer_report_at =
+            now + stretch_interval(get_forward_interval(&context.cluster), is_delayed);
         if self.is_broadcast_due && now >= self.next_broadcast_at {
             (self.changed, self.is_broadcast_due) = (NodeSet::default(), false);
-            self.next_broadcast_at = now + get_report_interval(&context.cluster);
+            self.next_broadcast_at =
+                now + stretch_interval(get_report_interval(&context.cluster), is_delayed);
             to = context.get_other_nodes();
         }
         if !report.lanes.is_empty() {

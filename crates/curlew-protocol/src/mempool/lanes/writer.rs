@@ -13,7 +13,7 @@ use crate::mempool::window::Window;
 use crate::mempool::{Batch, BatchStore};
 use crate::message::{BatchBody, BatchId, LaneHeader, MAX_LANE_LENGTH, Message};
 use crate::tuning::{
-    DECISION_TIMEOUT, HOLD_INTERVAL, LAG_TIMEOUT, MAX_BATCH_BYTES, RETENTION_TIMEOUT,
+    DECISION_TIMEOUT, DELTA, HOLD_INTERVAL, LAG_TIMEOUT, MAX_BATCH_BYTES, RETENTION_TIMEOUT,
     RETRY_TIMEOUT, get_batch_interval,
 };
 
@@ -60,6 +60,11 @@ pub(super) fn iter_forwarder_candidates(
         .take_while(|node| *node != owner)
         .count();
     (nodes.iter().cycle().skip(owner_index)).take(nodes.len())
+}
+
+/// While a lane is delayed, the cost of messages matters more than the wait for the next one.
+pub(super) fn stretch_interval(interval: Duration, is_delayed: bool) -> Duration {
+    interval.max(DELTA * u32::from(is_delayed))
 }
 
 impl LaneWriter {
@@ -204,7 +209,11 @@ impl LaneWriter {
         if self.get_deadline().is_none_or(|time| context.now < time) {
             return;
         }
-        self.next_batch_at = context.now + get_batch_interval(&context.cluster);
+        self.next_batch_at = context.now
+            + stretch_interval(
+                get_batch_interval(&context.cluster),
+                self.is_delayed(context),
+            );
         self.record_acknowledgments(context, lanes.get_lane(context.node));
         while (self.unsettled.len() as u64) < MAX_LANE_LENGTH {
             let requests = self.take_requests(self.compute_free_bytes(), &is_needed);

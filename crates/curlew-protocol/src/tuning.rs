@@ -96,8 +96,6 @@ pub const EFFICIENT_BATCH_BYTES: usize = 16 << 10;
 pub const VERIFICATION_INTERVAL: Duration = multiply_delta(0.01);
 /// The load that a cluster is sized for: 20,000 requests of one update each second.
 pub const PEAK_BYTES_PER_SECOND: usize = 20_000 * 110;
-/// While the cluster lags, a node verifies this much of all lanes' undecided batches, in equal shares.
-pub const GUARANTEED_LANE_BYTES: usize = 3 * PEAK_BYTES_PER_SECOND;
 /// The admission window holds what was decided in this time. It exceeds the latency of a busy host, or of a
 /// cluster with `f` silent nodes, which would otherwise shrink the windows without any queue.
 pub const TARGET_LATENCY: Duration = multiply_delta(6.5);

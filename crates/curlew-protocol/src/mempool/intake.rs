@@ -24,7 +24,8 @@ use crate::tuning::{
     RETRY_TIMEOUT,
 };
 
-const MIN_WINDOW_BYTES: usize = PEAK_BYTES_PER_SECOND / 2;
+/// Holds the peak for a round trip and a tick. Half a second of the decided rate can raise it.
+const MIN_WINDOW_BYTES: usize = PEAK_BYTES_PER_SECOND / 4;
 
 /// What the proposer checks before it takes a request. Each is `None` for requests that a node has
 /// voted for: no certificate may form without them.
@@ -244,6 +245,9 @@ impl Intake {
         {
             self.window.record_late_acknowledgment(context.now);
         }
-        self.window.update_limits(context, MIN_WINDOW_BYTES);
+    }
+
+    pub(super) fn update_window(&mut self, context: &Context, bytes_per_second: usize) {
+        (self.window).update_limits(context, MIN_WINDOW_BYTES.max(bytes_per_second / 2));
     }
 }

@@ -40,12 +40,13 @@ use self::retrieval::Retrieval;
 pub(crate) use self::store::{BatchStore, Unusable};
 use self::verification::{Origin, Source, Verifier};
 pub use self::verification::{VerificationJob, VerificationOutput};
+use self::window::DecidedRate;
 use crate::context::Context;
 use crate::dissemination::Links;
 use crate::recent_ids::RecentIds;
 use crate::tuning::{
-    DECISION_TIMEOUT, DELTA, EFFICIENT_BATCH_BYTES, OVERDUE_TIMEOUT, PEAK_BYTES_PER_SECOND,
-    REQUEST_LIFETIME, RETRY_TIMEOUT, VERIFICATION_INTERVAL, get_min_tick,
+    DECISION_TIMEOUT, DELTA, EFFICIENT_BATCH_BYTES, LAG_TIMEOUT, OVERDUE_TIMEOUT,
+    PEAK_BYTES_PER_SECOND, REQUEST_LIFETIME, RETRY_TIMEOUT, VERIFICATION_INTERVAL, get_min_tick,
 };
 
 /// A request that was proposed before these is found in the table instead.
@@ -68,6 +69,7 @@ pub(crate) struct Mempool {
     retrieval: Retrieval,
     queue: VerificationQueue,
     verifier: Verifier,
+    decided_rate: DecidedRate,
     /// The heights at which the chain took its most recent requests.
     proposed_heights: RecentIds<Height>,
     next_queue_job_at: Duration,
@@ -99,6 +101,7 @@ impl Mempool {
             retrieval: Retrieval::new(cluster),
             queue: VerificationQueue::default(),
             verifier: Verifier::new(),
+            decided_rate: DecidedRate::default(),
             proposed_heights: RecentIds::new(PROPOSED_ID_COUNT),
             next_queue_job_at: Duration::ZERO,
             bypassed_since: None,
@@ -229,9 +232,14 @@ impl Mempool {
         self.store.record_adoption(context.now);
         self.ingress.answer_decided(context, safety);
         self.intake.remove_decided(context, safety.get_chain());
-        (self.lanes).record_adoption(safety.get_decided().get_height());
+        (self.lanes).record_adoption(safety.get_decided().get_height(), context.now);
         if let Change::Requests(requests) = change {
             self.rate_limits.charge_decided(context, requests, previous);
+            let byte_count = requests
+                .iter()
+                .map(|request| request.get_bytes().len())
+                .sum();
+            self.decided_rate.record_adoption(byte_count, context.now);
         }
     }
 
@@ -255,11 +263,12 @@ impl Mempool {
         (self.intake.tracker).look_up_unproposed(chain, now, |_| false);
         if self
             .lanes
-            .has_batch_older_than(context, DECISION_TIMEOUT + RETRY_TIMEOUT)
+            .lags_by(context, DECISION_TIMEOUT + RETRY_TIMEOUT)
         {
             self.intake.record_congestion(now);
         }
         self.intake.remove_decided(context, chain);
+        (self.intake).update_window(context, self.decided_rate.get_bytes_per_second());
         let boot_requests = self.boot_requests.poll(context, chain);
         if self.is_proposing {
             (self.intake).add_requests(&boot_requests, Limits::default(), now);
@@ -278,7 +287,9 @@ impl Mempool {
                     && (self.rate_limits.is_in_debt(request.get_author(), now)
                         || capacity.check_request(request).is_err()))
         };
-        self.lanes.poll(context, &mut self.store, links, is_settled);
+        let rate = self.decided_rate.get_bytes_per_second();
+        self.lanes
+            .poll(context, &mut self.store, links, rate, is_settled);
         self.writer.poll(context, &mut self.lanes, &mut self.store);
     }
 
@@ -366,9 +377,9 @@ impl Mempool {
         let (verifier, store) = (&mut self.verifier, &mut self.store);
         while verifier.start_job(context, decided, Source::Store, |_| store.take_unverified()) {}
         // While the cluster lags, more jobs would take the processors from the joins and votes.
-        while (!self.lanes.is_lagging() || verifier.is_idle(Source::Lanes))
-            && verifier.start_job(context, decided, Source::Lanes, |_| {
-                Some((Origin::Lane, self.lanes.take_unverified(store)?))
+        while (!self.lanes.lags_by(context, LAG_TIMEOUT) || verifier.is_idle(Source::Lanes))
+            && verifier.start_job(context, decided, Source::Lanes, |context| {
+                Some((Origin::Lane, self.lanes.take_unverified(context, store)?))
             })
         {}
         while self.queue.get_byte_count() > 0

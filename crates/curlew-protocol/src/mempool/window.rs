@@ -4,7 +4,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use crate::context::Context;
-use crate::tuning::WINDOW_RECOVERY_INTERVAL;
+use crate::tuning::{
+    HOLD_INTERVAL, IDLE_INTERVAL, PEAK_BYTES_PER_SECOND, WINDOW_RECOVERY_INTERVAL,
+};
 
 /// The sum of the byte counts that were added within a scaled `timeout`.
 pub(super) struct RecentSum {
@@ -99,6 +101,31 @@ impl Window {
             let fraction = (context.now - time).div_duration_f64(WINDOW_RECOVERY_INTERVAL);
             self.recovery = fraction.min(1.0).powi(2);
         }
+    }
+}
+
+/// The rate at which the cluster has recently decided requests. It stays during an outage.
+#[derive(Default)]
+pub(super) struct DecidedRate {
+    bytes_per_second: f64,
+    updated_at: Duration,
+}
+
+impl DecidedRate {
+    pub fn record_adoption(&mut self, byte_count: usize, now: Duration) {
+        let elapsed = now - std::mem::replace(&mut self.updated_at, now);
+        let decay = (-elapsed
+            .min(IDLE_INTERVAL)
+            .div_duration_f64(HOLD_INTERVAL / 2))
+        .exp();
+        self.bytes_per_second =
+            self.bytes_per_second * decay + byte_count as f64 / (HOLD_INTERVAL / 2).as_secs_f64();
+    }
+
+    /// Returns the load that minimums are sized for: what the cluster has shown that it can carry,
+    /// between a fifth of the peak and the peak.
+    pub fn get_bytes_per_second(&self) -> usize {
+        (self.bytes_per_second as usize).clamp(PEAK_BYTES_PER_SECOND / 5, PEAK_BYTES_PER_SECOND)
     }
 }
 

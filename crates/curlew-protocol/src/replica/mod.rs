@@ -19,7 +19,7 @@ use crate::interface::{Action, Counters, Event, Now, ReplicaConfig, StateMachine
 use crate::mempool::Mempool;
 use crate::outbox::Effect;
 use crate::pacemaker::{Observations, Pacemaker};
-use crate::tuning::{POLL_INTERVAL, STALLED_SYNC_INTERVAL};
+use crate::tuning::{LAG_TIMEOUT, POLL_INTERVAL, STALLED_SYNC_INTERVAL};
 
 pub struct Replica {
     context: Context,
@@ -304,7 +304,7 @@ impl Replica {
                 header.height.term == self.context.get_term()
                     && is_timestamp_early(header, self.context.unix_us)
             }),
-            is_lagging: self.mempool.lanes.is_lagging(),
+            is_lagging: self.mempool.lanes.lags_by(&self.context, LAG_TIMEOUT),
             is_voting: self.safety.get_role() == Role::Voting,
             lost_nodes: self.get_lost_nodes(),
             has_quorum,

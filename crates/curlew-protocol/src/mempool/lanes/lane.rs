@@ -1,13 +1,14 @@
 //! One node's lane, as this node knows it. The bodies are pinned in the [`BatchStore`].
 
 use std::collections::BTreeMap;
+use std::ops::RangeBounds;
 use std::time::Duration;
 
 use curlew_types::{Height, MAX_REQUEST_BYTES, NodeIndex, NodeSet, Request};
 
 use crate::context::Context;
 use crate::mempool::{Batch, BatchStore, Unusable};
-use crate::message::{BatchBody, BatchId, LaneHeader, MAX_LANE_LENGTH};
+use crate::message::{BatchBody, LaneHeader, MAX_LANE_LENGTH};
 use crate::misbehavior::Misbehavior;
 use crate::outbox::Transmissions;
 use crate::tuning::RETRY_TIMEOUT;
@@ -26,7 +27,7 @@ pub(super) enum Stage {
 
 pub(super) struct Entry {
     pub header: LaneHeader,
-    byte_count: usize,
+    pub byte_count: usize,
     pub received_at: Duration,
     /// The nodes that have reported this position.
     pub holders: NodeSet,
@@ -131,7 +132,7 @@ impl Lane {
     }
 
     /// Iterates over the verified entries that are not settled.
-    pub fn iter_unsettled(&self) -> impl Iterator<Item = &Entry> {
+    pub fn iter_unsettled(&self) -> impl Iterator<Item = &Entry> + Clone {
         (self.entries.range(..=self.verified_position))
             .map(|(_, entry)| entry)
             .filter(|entry| entry.stage != Stage::Settled)
@@ -225,18 +226,19 @@ impl Lane {
         has_new_quorum
     }
 
-    /// Returns the next batch to verify. Unless a quorum has reported it, the unsettled batches before
-    /// it must have less than `max_bytes`.
-    pub fn find_unverified(&self, store: &BatchStore, max_bytes: usize) -> Option<BatchId> {
-        let (&position, entry) = (self.entries.range(self.verified_position + 1..))
-            .zip(self.verified_position + 1..)
-            .map_while(|(pair, expected)| (*pair.0 == expected).then_some(pair))
-            .find(|(_, entry)| store.is_unverified(&entry.header.batch_id))?;
-        let unsettled = (self.entries.range(..position))
+    /// Returns the first entry before any gap whose verification has not begun.
+    pub fn find_unverified(&self, store: &BatchStore) -> Option<&Entry> {
+        let first = self.verified_position + 1;
+        (self.entries.range(first..).zip(first..))
+            .map_while(|((position, entry), expected)| (*position == expected).then_some(entry))
+            .find(|entry| store.is_unverified(&entry.header.batch_id))
+    }
+
+    pub fn count_unsettled_bytes(&self, positions: impl RangeBounds<u64>) -> usize {
+        (self.entries.range(positions))
             .filter(|(_, entry)| entry.stage != Stage::Settled)
-            .map(|(_, entry)| entry.byte_count);
-        (entry.reported_at.is_some() || unsettled.sum::<usize>() < max_bytes)
-            .then_some(entry.header.batch_id)
+            .map(|(_, entry)| entry.byte_count)
+            .sum()
     }
 
     /// Moves the verified position over the batches that `store` has verified. Returns whether it differs

@@ -6,18 +6,19 @@
 mod lane;
 mod repair;
 mod reporter;
+mod scheduler;
 mod writer;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use curlew_scheduling::FairQueue;
 use curlew_types::{Cluster, Height, NodeIndex, NodeSet, Request};
 use foldhash::HashSet;
 
 use self::lane::{Entry, Lane, Stage};
 use self::repair::Repair;
 use self::reporter::Reporter;
+use self::scheduler::Scheduler;
 pub(super) use self::writer::LaneWriter;
 use super::{Batch, BatchStore};
 use crate::context::Context;
@@ -26,8 +27,7 @@ use crate::interface::Action;
 use crate::message::{BatchBody, BatchId, LaneFetch, LaneHeader, LaneReport, Message};
 use crate::misbehavior::{Misbehavior, check_format};
 use crate::tuning::{
-    DECISION_TIMEOUT, EFFICIENT_BATCH_BYTES, GUARANTEED_LANE_BYTES, LAG_TIMEOUT, OVERDUE_TIMEOUT,
-    REQUEST_LIFETIME,
+    DECISION_TIMEOUT, EFFICIENT_BATCH_BYTES, LAG_TIMEOUT, OVERDUE_TIMEOUT, REQUEST_LIFETIME,
 };
 
 pub(crate) struct Lanes {
@@ -35,15 +35,9 @@ pub(crate) struct Lanes {
     lanes: Vec<Lane>,
     /// The lanes that are closed for the epoch, each with two headers of one position.
     forks: BTreeMap<NodeIndex, Box<[LaneHeader; 2]>>,
-    /// Holds each lane once, and orders them by the bytes that have been verified.
-    schedule: FairQueue<NodeIndex, ()>,
-    /// A lane may have a batch to verify.
-    may_verify: bool,
+    scheduler: Scheduler,
     /// The lanes that may have a batch for [`Self::take_reported`].
     proposable: NodeSet,
-    /// A batch that a quorum reported `LAG_TIMEOUT` ago is undecided.
-    is_lagging: bool,
-    oldest_reported_at: Option<Duration>,
     term_entered_at: Duration,
     /// The lowest height whose certificate would settle a batch.
     awaited_height: Option<Height>,
@@ -53,17 +47,12 @@ pub(crate) struct Lanes {
 
 impl Lanes {
     pub fn new(cluster: &Cluster) -> Self {
-        let mut schedule = FairQueue::default();
         let owners = cluster.get_all_nodes().iter();
-        (owners.clone()).for_each(|owner| schedule.push_item(owner, 0, 0, ()));
         Self {
             lanes: Vec::from_iter(owners.map(|_| Lane::new(cluster.get_node_count()))),
             forks: BTreeMap::new(),
-            schedule,
-            may_verify: false,
+            scheduler: Scheduler::new(cluster),
             proposable: NodeSet::default(),
-            is_lagging: false,
-            oldest_reported_at: None,
             term_entered_at: Duration::ZERO,
             awaited_height: None,
             reporter: Reporter::default(),
@@ -75,17 +64,13 @@ impl Lanes {
         &self.lanes[usize::from(owner)]
     }
 
-    pub fn is_lagging(&self) -> bool {
-        self.is_lagging
-    }
-
     pub fn get_awaited_height(&self) -> Option<Height> {
         self.awaited_height
     }
 
     /// Returns whether a batch that a quorum reported `timeout` ago was undecided at the last poll.
-    pub fn has_batch_older_than(&self, context: &Context, timeout: Duration) -> bool {
-        (self.oldest_reported_at).is_some_and(|time| context.has_expired(time, timeout))
+    pub fn lags_by(&self, context: &Context, timeout: Duration) -> bool {
+        self.scheduler.lags_by(context, timeout)
     }
 
     /// Returns whether the proposer has left a reported batch undecided for too long, as of `time`.
@@ -230,7 +215,7 @@ impl Lanes {
         lane.record_header(store, &header);
         lane.insert_batch(context, store, header, body);
         self.advance_lane(context, store, owner);
-        self.may_verify = true;
+        self.scheduler.wake();
     }
 
     /// `sender` holds the batches of `headers`, and lacks this node's report or a proposal for them.
@@ -250,7 +235,7 @@ impl Lanes {
                 continue;
             }
             self.advance_lane(context, store, header.owner);
-            self.may_verify = true;
+            self.scheduler.wake();
             let lane = &self.lanes[usize::from(header.owner)];
             if header.position <= lane.get_base()
                 && let Some(newer) = lane.get_base_header_above(header.base)
@@ -280,7 +265,7 @@ impl Lanes {
         for (owner, position) in report.iter_positions() {
             if self.lanes[usize::from(owner)].record_report(context, store, sender, position) {
                 self.proposable.insert(owner);
-                self.may_verify = true;
+                self.scheduler.wake();
             }
         }
         (self.repair).record_report(report.lanes - self.forks.keys().copied().collect());
@@ -348,26 +333,12 @@ impl Lanes {
         }
     }
 
-    /// Returns the next body to verify, from the lane that has had the least. While the cluster lags,
-    /// each lane gets only a guaranteed share, so that the nodes first finish what a quorum holds.
-    pub fn take_unverified(&mut self, store: &mut BatchStore) -> Option<BatchBody> {
-        if !self.may_verify {
-            return None;
-        }
-        let max_bytes = match self.is_lagging {
-            true => GUARANTEED_LANE_BYTES / self.lanes.len(),
-            false => usize::MAX,
-        };
-        let mut id = None;
-        let popped = self.schedule.pop_item_if(|owner| {
-            id = self.lanes[usize::from(owner)].find_unverified(store, max_bytes);
-            id.is_some()
-        });
-        self.may_verify = popped.is_some();
-        let (owner, body) = (popped?.0, store.start_verification(&id?)?);
-        self.schedule.push_item(owner, 0, 0, ());
-        (self.schedule).charge_flow(owner, body.get_byte_count() as u64);
-        Some(body)
+    pub fn take_unverified(
+        &mut self,
+        context: &Context,
+        store: &mut BatchStore,
+    ) -> Option<BatchBody> {
+        self.scheduler.take_unverified(context, &self.lanes, store)
     }
 
     fn advance_lane(&mut self, context: &mut Context, store: &mut BatchStore, owner: NodeIndex) {
@@ -397,11 +368,11 @@ impl Lanes {
         batches
     }
 
-    fn update_stages(&mut self, get_stage: impl Fn(&LaneHeader, Stage) -> Stage) {
+    fn update_stages(&mut self, mut get_stage: impl FnMut(&Entry) -> Stage) {
         let mut heights = Vec::new();
         for lane in &mut self.lanes {
             lane.update_stages(|entry| {
-                let stage = get_stage(&entry.header, entry.stage);
+                let stage = get_stage(entry);
                 if let Stage::Proposed(height) = stage {
                     heights.push(height);
                 }
@@ -414,8 +385,8 @@ impl Lanes {
     /// Records that the chain's new tip, at `height`, holds `batches`.
     pub fn record_proposal(&mut self, batches: &[Batch], height: Height) {
         let ids: HashSet<_> = batches.iter().map(Batch::get_id).collect();
-        self.update_stages(|header, stage| match stage {
-            Stage::Unproposed if ids.contains(&header.batch_id) => Stage::Proposed(height),
+        self.update_stages(|entry| match entry.stage {
+            Stage::Unproposed if ids.contains(&entry.header.batch_id) => Stage::Proposed(height),
             stage => stage,
         });
     }
@@ -423,30 +394,34 @@ impl Lanes {
     /// Records that the chain has dropped its entries. A catch-up may have decided any batch.
     pub fn forget_proposals(&mut self) {
         self.lanes.iter_mut().for_each(Lane::expedite_lookup);
-        self.update_stages(|_, stage| match stage {
+        self.update_stages(|entry| match entry.stage {
             Stage::Proposed(_) => Stage::Unproposed,
             stage => stage,
         });
     }
 
-    pub fn record_adoption(&mut self, decided_height: Height) {
-        self.may_verify = true;
-        self.update_stages(|_, stage| match stage {
-            Stage::Proposed(height) if height <= decided_height => Stage::Settled,
+    pub fn record_adoption(&mut self, decided_height: Height, now: Duration) {
+        let mut byte_count = 0;
+        self.update_stages(|entry| match entry.stage {
+            Stage::Proposed(height) if height <= decided_height => {
+                byte_count += entry.byte_count;
+                Stage::Settled
+            }
             stage => stage,
         });
+        self.scheduler.record_decision(byte_count, now);
     }
 
-    /// `is_settled` says that the proposer does not owe a request.
+    /// `is_settled` says that the proposer does not owe a request. `bytes_per_second` is the cluster's load.
     pub fn poll(
         &mut self,
         context: &mut Context,
         store: &mut BatchStore,
         links: &Links,
+        bytes_per_second: usize,
         is_settled: impl Fn(&Request) -> bool,
     ) {
         let has_quorum = links.has_quorum();
-        let mut oldest_reported_at = None;
         for (owner, lane) in (0..).zip(&mut self.lanes) {
             // The requests have been refused, and must not be decided long afterward, at a heal.
             if !has_quorum
@@ -459,21 +434,11 @@ impl Lanes {
                 }
             }
             lane.look_up_requests(context, store, &is_settled);
-            let reported_at = lane
-                .iter_unsettled()
-                .next()
-                .and_then(|entry| entry.reported_at);
-            oldest_reported_at = [oldest_reported_at, reported_at]
-                .into_iter()
-                .flatten()
-                .min();
         }
-        self.oldest_reported_at = oldest_reported_at;
-        self.is_lagging = self.has_batch_older_than(context, LAG_TIMEOUT);
-        if self.is_lagging {
+        self.scheduler.poll(context, &self.lanes, bytes_per_second);
+        if self.lags_by(context, LAG_TIMEOUT) {
             self.reporter.repeat_stale_report(context);
         }
-        self.may_verify = true;
         self.advance_lanes(context, store);
         self.repair.poll(context, &self.lanes, links);
     }

@@ -29,7 +29,7 @@ pub(crate) struct Driver {
 
 impl Driver {
     /// Runs until the inbox is closed. Every log record is then durable.
-    pub fn run(mut self) -> (Storage, Handover) {
+    pub fn run(mut self) -> (Storage, Handover, Mesh) {
         self.process_events();
         let status = self.machine.get_status();
         let starting = || Decided::new_starting(&self.shared.cluster, status.table);
@@ -41,7 +41,7 @@ impl Driver {
             previous_view: status.previous_view,
             rate_limits: status.rate_limits,
         };
-        (self.storage.stop(), handover)
+        (self.storage.stop(), handover, self.mesh)
     }
 
     /// Links an epoch's first view to the last one of the previous epoch, which spares each
@@ -181,6 +181,10 @@ impl Driver {
         self.shared.inbox.set_proposer(protocol.proposer);
         log_status_changes(&self.shared, &self.shared.get_status().protocol, &protocol);
         let storage = self.storage.get_statistics();
-        *self.shared.status.lock() = Arc::new(StatusSnapshot { protocol, storage });
+        *self.shared.status.lock() = Arc::new(StatusSnapshot {
+            protocol,
+            storage,
+            taken_at: Instant::now(),
+        });
     }
 }

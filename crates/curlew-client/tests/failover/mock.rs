@@ -346,6 +346,7 @@ impl ClusterFiles for MockNode {
 #[tonic::async_trait]
 impl Views for MockNode {
     type SubscribeStream = futures::stream::Empty<Result<ViewUpdate, Status>>;
+    type GetSnapshotStream = futures::stream::Empty<Result<SnapshotPart, Status>>;
 
     async fn get_entries(&self, request: Request<GetEntriesRequest>) -> Reply<ProofResponse> {
         let prefixes: Vec<Prefix> = request
@@ -393,6 +394,22 @@ impl Views for MockNode {
 
     async fn get_chunk(&self, _: Request<GetChunkRequest>) -> Reply<GetChunkResponse> {
         Err(Status::unimplemented("GetChunk"))
+    }
+
+    async fn get_snapshot(&self, _: Request<GetSnapshotRequest>) -> Reply<Self::GetSnapshotStream> {
+        Err(Status::unimplemented("GetSnapshot"))
+    }
+
+    async fn report_relays(&self, _: Request<ReportRelaysRequest>) -> Reply<ReportRelaysResponse> {
+        Err(Status::unimplemented("ReportRelays"))
+    }
+
+    async fn list_relays(&self, _: Request<ListRelaysRequest>) -> Reply<ListRelaysResponse> {
+        Err(Status::unimplemented("ListRelays"))
+    }
+
+    async fn forget_relay(&self, _: Request<ForgetRelayRequest>) -> Reply<ForgetRelayResponse> {
+        Err(Status::unimplemented("ForgetRelay"))
     }
 
     async fn end_transfer(&self, _: Request<EndTransferRequest>) -> Reply<EndTransferResponse> {

@@ -3,6 +3,7 @@
 mod epochs;
 mod faulty_server;
 mod fixture;
+mod fleet;
 mod follower;
 mod gateways;
 mod host_routes;
@@ -16,6 +17,7 @@ mod relay;
 mod resolver;
 mod route_types;
 mod server;
+mod snapshots;
 mod status_details;
 mod storage;
 mod support;

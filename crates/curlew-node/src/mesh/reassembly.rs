@@ -9,6 +9,7 @@ use bytes::{Buf, Bytes};
 use curlew_protocol::MAX_MESSAGE_BYTES;
 use quinn_proto::{Connection, ReadError, StreamId, VarInt};
 
+use super::link_epoch::EpochTag;
 use super::{Class, WINDOW_TAG};
 
 /// Memory charged for an out-of-order chunk, since QUIC tracks each gap.
@@ -24,7 +25,7 @@ pub(super) enum Violation {
 }
 
 pub(super) enum StreamContent {
-    Message(Class, Bytes),
+    Message(EpochTag, Class, Bytes),
     /// The size in bytes of the peer's flow-control window.
     Window(u32),
 }
@@ -57,19 +58,22 @@ impl PartialMessage {
     }
 
     fn into_message(mut self) -> Result<StreamContent, Violation> {
-        let class = match self.bytes[..] {
+        let first_byte = match self.bytes[..] {
             [WINDOW_TAG, ref field @ ..] => {
                 let field = field.try_into().map_err(|_| Violation::InvalidClass)?;
                 return Ok(StreamContent::Window(u32::from_le_bytes(field)));
             }
-            [index, ..] => Class::ALL.get(usize::from(index)),
-            [] => None,
+            [first_byte, ..] => first_byte,
+            [] => return Err(Violation::InvalidClass),
         };
-        let &class = class.ok_or(Violation::InvalidClass)?;
+        let (epoch, index) = EpochTag::decode(first_byte);
+        let &class = Class::ALL
+            .get(usize::from(index))
+            .ok_or(Violation::InvalidClass)?;
         self.bytes.shrink_to_fit();
         let mut payload = Bytes::from(self.bytes);
         payload.advance(1);
-        Ok(StreamContent::Message(class, payload))
+        Ok(StreamContent::Message(epoch, class, payload))
     }
 }
 
@@ -77,6 +81,7 @@ impl PartialMessage {
 pub(super) struct Reassembly {
     partial_messages: BTreeMap<StreamId, PartialMessage>,
     buffered_bytes: usize,
+    read_bytes: usize,
 }
 
 impl Reassembly {
@@ -94,7 +99,10 @@ impl Reassembly {
         };
         loop {
             match chunks.next(usize::MAX) {
-                Ok(Some(chunk)) => message.insert_chunk(chunk.offset, &chunk.bytes)?,
+                Ok(Some(chunk)) => {
+                    self.read_bytes += chunk.bytes.len();
+                    message.insert_chunk(chunk.offset, &chunk.bytes)?;
+                }
                 Ok(None) => return message.into_message().map(Some),
                 Err(ReadError::Reset(_)) => return Ok(None),
                 Err(ReadError::Blocked) => {
@@ -113,6 +121,11 @@ impl Reassembly {
             connection.recv_stream(id).stop(VarInt::from_u32(0)).ok();
         }
         discarded.len() as u64
+    }
+
+    /// Returns the stream data that was read since the last call.
+    pub fn take_read_bytes(&mut self) -> usize {
+        std::mem::take(&mut self.read_bytes)
     }
 
     pub fn get_buffered_bytes(&self) -> usize {

@@ -10,7 +10,7 @@ use curlew_types::genesis::{Spec, generate_cluster};
 use quinn_proto::{DatagramEvent, Dir};
 
 use super::endpoint::{Endpoint, QuicConnection};
-use super::quic_config::QuicConfig;
+use super::quic_config::{QuicConfig, get_default_window_bytes};
 use super::receive_budget::{RESERVED_BYTES, SHARED_BYTES};
 use super::socket::{ReceiveBatch, Socket};
 use super::*;
@@ -35,16 +35,17 @@ fn wait_until(mut condition: impl FnMut() -> bool) {
 
 pub(super) fn generate_nodes(peer_addresses: Vec<SocketAddr>) -> (Arc<Cluster>, Vec<NodeKeys>) {
     let spec = Spec {
-        peer_addresses,
-        ..Spec::new(4)
+        peer_addresses: peer_addresses.clone(),
+        ..Spec::new(peer_addresses.len())
     };
     let generated = generate_cluster(&spec, &mut rand::rng()).unwrap();
     (Arc::new(generated.cluster), generated.node_keys)
 }
 
-/// Nodes 0 and 1 of a cluster of four.
+/// Nodes 0 and 1 of a cluster.
 struct Network {
     cluster: Arc<Cluster>,
+    next_cluster: Arc<Cluster>,
     keys: Vec<NodeKeys>,
     node_sockets: [UdpSocket; 2],
     forwarder: Arc<Forwarder>,
@@ -52,7 +53,7 @@ struct Network {
 
 struct Forwarder {
     /// Bound to the `peer_address` of each node.
-    sockets: [UdpSocket; 4],
+    sockets: Vec<UdpSocket>,
     /// By destination.
     loss_percent: [AtomicU32; 2],
     /// By destination. Limits the rate.
@@ -69,8 +70,12 @@ struct TestNode {
 
 impl Network {
     fn new() -> Self {
+        Self::with_node_count(4)
+    }
+
+    fn with_node_count(node_count: usize) -> Self {
         let forwarder = Arc::new(Forwarder {
-            sockets: std::array::from_fn(|_| bind_socket()),
+            sockets: (0..node_count).map(|_| bind_socket()).collect(),
             loss_percent: Default::default(),
             datagram_interval_ms: Default::default(),
             is_stopped: AtomicBool::new(false),
@@ -80,7 +85,17 @@ impl Network {
             .iter()
             .map(|socket| socket.local_addr().unwrap())
             .collect();
-        let (cluster, keys) = generate_nodes(peer_addresses);
+        let spec = Spec {
+            peer_addresses,
+            ..Spec::new(4)
+        };
+        let generated = generate_cluster(&spec, &mut rand::rng()).unwrap();
+        let (cluster, keys) = (Arc::new(generated.cluster), generated.node_keys);
+        let mut file = cluster.get_file().clone();
+        file.nodes.swap(0, 1);
+        (file.epoch, file.previous_hash) = (2, Some(cluster.get_hash()));
+        file.signatures.clear();
+        file.add_signature(&generated.administrator_keys[0]);
         let node_sockets = [bind_socket(), bind_socket()];
         for (index, socket) in node_sockets.iter().enumerate() {
             let (forwarder, destination) = (forwarder.clone(), socket.local_addr().unwrap());
@@ -107,6 +122,7 @@ impl Network {
             });
         }
         Self {
+            next_cluster: Arc::new(cluster.build_successor(file).unwrap()),
             cluster,
             keys,
             node_sockets,
@@ -144,7 +160,8 @@ impl Drop for Network {
 
 impl TestNode {
     fn start(cluster: &Arc<Cluster>, node: NodeIndex, keys: &NodeKeys, socket: &UdpSocket) -> Self {
-        let (inbox, metrics) = (Arc::new(Inbox::new(4)), Arc::new(Metrics::new()));
+        let inbox = Arc::new(Inbox::new(cluster.get_node_count()));
+        let metrics = Arc::new(Metrics::new());
         let mesh = Mesh::start(MeshConfig {
             cluster: cluster.clone(),
             node,
@@ -198,6 +215,47 @@ fn exchange_messages(nodes: &mut [TestNode; 2]) {
             nodes[1 - sender].find_message(&message)
         });
     }
+}
+
+/// Moves `node` to the epoch after that of `network`, in which nodes 0 and 1 have swapped indexes.
+fn enter_swapped_epoch(network: &Network, node: &mut TestNode) {
+    let (cluster, index) = (network.next_cluster.clone(), node.peer);
+    (node.peer, node.inbox) = (1 - index, Arc::new(Inbox::new(4)));
+    let keys = &network.keys[usize::from(node.peer)];
+    (node
+        .mesh
+        .enter_epoch(cluster, index, keys, node.inbox.clone()))
+    .unwrap();
+}
+
+#[test]
+fn keep_link_and_separate_messages_across_epochs() {
+    let network = Network::new();
+    let mut nodes = network.connect_nodes();
+    exchange_messages(&mut nodes);
+    let count_handshakes = |node: &TestNode| node.metrics.handshakes.get();
+    let handshake_counts = nodes.each_ref().map(count_handshakes);
+    let [early, late] = &mut nodes;
+    enter_swapped_epoch(&network, early);
+    early.wait_for_link(true);
+    late.send_message(Priority::Control, "old");
+    early.send_message(Priority::Control, "early");
+    thread::sleep(Duration::from_millis(50));
+    assert!(!late.find_message(b"early") && !early.find_message(b"old"));
+    enter_swapped_epoch(&network, late);
+    wait_until(|| late.find_message(b"early"));
+    exchange_messages(&mut nodes);
+    assert_eq!(nodes.each_ref().map(count_handshakes), handshake_counts);
+}
+
+#[test]
+fn reconnect_once_peer_enters_missed_epoch() {
+    let network = Network::new();
+    let mut nodes = network.connect_nodes();
+    enter_swapped_epoch(&network, &mut nodes[0]);
+    nodes.iter().for_each(|node| node.wait_for_link(false));
+    enter_swapped_epoch(&network, &mut nodes[1]);
+    exchange_messages(&mut nodes);
 }
 
 #[test]
@@ -328,6 +386,19 @@ fn bound_memory_on_both_sides_when_receiver_stops_reading() {
     assert!(max_backlog_bytes < 7 << 20, "{max_backlog_bytes}");
     assert_eq!(receiver.metrics.received.dropped_messages.get(), 0);
     exchange_messages(&mut nodes);
+}
+
+#[test]
+fn enlarge_window_of_busy_peer_without_grant() {
+    const NODE_COUNT: usize = 64;
+    let network = Network::with_node_count(NODE_COUNT);
+    let [mut sender, receiver] = network.connect_nodes();
+    // A window closes once as much is queued, so a default one holds less than half of this.
+    let expected_bytes = 5 * get_default_window_bytes(NODE_COUNT) as usize;
+    wait_until(|| {
+        sender.send_message(Priority::Stream, vec![0; 50_000]);
+        receiver.inbox.get_total_queued_bytes() > expected_bytes
+    });
 }
 
 #[test]

@@ -8,11 +8,11 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use crossbeam_channel::Receiver;
 use curlew_protocol::Event;
-use curlew_types::{NodeIndex, NodeSet};
+use curlew_types::{Cluster, NodeIndex, NodeSet};
 use quinn_proto::{ConnectionHandle, DatagramEvent};
 use quinn_udp::RecvMeta;
 
-use super::address::{check_peer_families, to_canonical};
+use super::address::to_canonical;
 use super::endpoint::{Endpoint, QuicConnection};
 use super::handshakes::Handshakes;
 use super::link::{Link, LinkError};
@@ -20,9 +20,9 @@ use super::outbox::CONGESTED_BACKLOG_BYTES;
 use super::peer::Peer;
 use super::probe::Probe;
 use super::quic_config::{QuicConfig, RECEIVE_WINDOW_BYTES, get_default_window_bytes};
-use super::receive_budget::{RESERVED_BYTES, SHARED_BYTES, select_eviction};
+use super::receive_budget::{RESERVED_BYTES, SHARED_BYTES, get_busy_window_bytes, select_eviction};
 use super::socket::{ReceiveBatch, Socket};
-use super::{Class, Command, MeshConfig};
+use super::{Class, Command, MeshConfig, NextEpoch};
 use crate::Error;
 use crate::inbox::Inbox;
 use crate::metrics::Metrics;
@@ -77,6 +77,8 @@ pub(super) struct Worker {
     buffered_bytes: Vec<usize>,
     /// Peers whose link has unprocessed input or unsent output.
     dirty_peers: NodeSet,
+    /// Peers that share a larger flow-control window.
+    busy_peers: NodeSet,
     /// As last reported to the protocol.
     congested_peers: [NodeSet; 2],
     /// Links fail together, so after one failure all have the minimum keep-alive interval until then.
@@ -86,6 +88,12 @@ pub(super) struct Worker {
     commands: Receiver<Command>,
     inbox: Arc<Inbox>,
     metrics: Arc<Metrics>,
+}
+
+fn build_peers(cluster: &Cluster, node: NodeIndex, now: Instant) -> Vec<Peer> {
+    ((0..).zip(&cluster.get_file().nodes))
+        .map(|(peer, info)| Peer::new(node, peer, to_canonical(info.peer_address), now))
+        .collect()
 }
 
 impl Worker {
@@ -102,11 +110,6 @@ impl Worker {
             metrics,
         } = mesh;
         let now = Instant::now();
-        let peer_listen = socket.local_addr().map_err(Error::PeerSocket)?;
-        // The node stays up for the peers that it does reach.
-        if let Err(error) = check_peer_families(peer_listen, cluster.get_file()) {
-            tracing::error!(%error, "a peer is unreachable");
-        }
         let (socket, waker) = Socket::new(socket, metrics.clone()).map_err(Error::PeerSocket)?;
         let config = QuicConfig::new(cluster.clone(), keys)?;
         let nodes = &cluster.get_file().nodes;
@@ -120,14 +123,12 @@ impl Worker {
             handshakes: Handshakes::default(),
             epoch: cluster.get_epoch(),
             other_nodes: cluster.get_all_nodes() - NodeSet::from_node(node),
-            peers: (0..)
-                .zip(nodes)
-                .map(|(peer, info)| Peer::new(node, peer, to_canonical(info.peer_address), now))
-                .collect(),
+            peers: build_peers(&cluster, node, now),
             peers_by_handle: BTreeMap::new(),
             deadlines: vec![None; nodes.len()],
             buffered_bytes: vec![0; nodes.len()],
             dirty_peers: NodeSet::default(),
+            busy_peers: NodeSet::default(),
             congested_peers: Default::default(),
             fast_keep_alive_until: now,
             proposer: None,
@@ -174,6 +175,7 @@ impl Worker {
                 self.install_link(quic, now);
             }
             self.poll_links(now);
+            let now = Instant::now();
             if now >= next_tick_at && batch.is_full() && deferral_count < MAX_TICK_DEFERRAL_COUNT {
                 deferral_count += 1;
             } else if now >= next_tick_at {
@@ -183,7 +185,7 @@ impl Worker {
                 self.poll_links(now);
             }
             self.inbox.wake_consumer();
-            self.enforce_receive_budget(now);
+            self.enforce_receive_budget(Instant::now());
         }
     }
 
@@ -264,6 +266,7 @@ impl Worker {
                     }
                 }
                 Ok(Command::Ban { peer, duration }) => self.ban_peer(peer, duration, now),
+                Ok(Command::EnterEpoch(next)) => self.enter_epoch(*next, now),
                 Ok(Command::Stop) | Err(_) => {
                     for index in self.other_nodes.iter() {
                         self.close_link(index, "node stopped", now);
@@ -273,6 +276,45 @@ impl Worker {
             }
         }
         ControlFlow::Continue(())
+    }
+
+    fn enter_epoch(&mut self, next: NextEpoch, now: Instant) {
+        let cluster = next.config.get_cluster();
+        let mut peers = build_peers(cluster, next.node, now);
+        let mut early_messages = Vec::new();
+        for old_index in self.other_nodes.iter() {
+            let old = &mut self.peers[usize::from(old_index)];
+            let identity_key = &self.config.get_cluster().get_node(old_index).identity_key;
+            if let Some(index) = cluster.find_node(identity_key)
+                && peers[usize::from(index)].address == old.address
+                && cluster.get_epoch() == self.epoch + 1
+                && let Some(messages) = old
+                    .link
+                    .as_mut()
+                    .and_then(|link| link.enter_next_epoch(now))
+            {
+                peers[usize::from(index)].link = old.link.take();
+                early_messages.push((index, messages));
+            }
+            self.close_link(old_index, "epoch ended", now);
+        }
+        self.handshakes.abort_all(&mut self.endpoint, now);
+        (self.endpoint.quic).set_server_config(Some(next.server_config));
+        self.peers_by_handle = ((0..).zip(&peers))
+            .filter_map(|(index, peer)| Some((peer.link.as_ref()?.quic.handle, index)))
+            .collect();
+        self.other_nodes = cluster.get_all_nodes() - NodeSet::from_node(next.node);
+        (self.deadlines, self.buffered_bytes) = (vec![None; peers.len()], vec![0; peers.len()]);
+        self.dirty_peers = self.other_nodes;
+        (self.congested_peers, self.busy_peers) = Default::default();
+        (self.epoch, self.proposer, self.peers) = (cluster.get_epoch(), None, peers);
+        (self.config, self.inbox) = (next.config, next.inbox);
+        for (index, messages) in early_messages {
+            self.report_link_state(index);
+            for (class, bytes) in messages {
+                self.inbox.push_message(index, class, bytes);
+            }
+        }
     }
 
     fn send_message(&mut self, index: NodeIndex, class: Class, bytes: &Bytes, now: Instant) {
@@ -381,9 +423,13 @@ impl Worker {
             }
         }
         for index in due_peers.iter() {
+            // A broadcast takes long enough to distort the round trips of its last links.
+            let now = Instant::now();
             match self.poll_link(index, now) {
                 Ok(()) => {}
-                Err(error @ (LinkError::Lost(_) | LinkError::Unresponsive)) => {
+                Err(
+                    error @ (LinkError::Lost(_) | LinkError::Unresponsive | LinkError::OtherEpoch),
+                ) => {
                     tracing::debug!(peer = index, %error, "connection lost");
                     self.close_link(index, "lost", now);
                 }
@@ -397,11 +443,7 @@ impl Worker {
 
     fn poll_link(&mut self, index: NodeIndex, now: Instant) -> Result<(), LinkError> {
         self.report_link_state(index);
-        let open_window_bytes = if self.inbox.has_window_grant(index, now) {
-            RECEIVE_WINDOW_BYTES
-        } else {
-            get_default_window_bytes(self.peers.len())
-        };
+        let default_window_bytes = get_default_window_bytes(self.peers.len());
         let Peer {
             link: Some(link),
             budget,
@@ -410,11 +452,20 @@ impl Worker {
         else {
             return Ok(());
         };
-        link.process_events(now, |class, bytes| {
+        let read_bytes = link.process_events(now, |class, bytes| {
             self.metrics.received.messages.inc();
             self.inbox.push_message(index, class, bytes);
         })?;
         self.buffered_bytes[usize::from(index)] = link.reassembly.get_buffered_bytes();
+        let is_busy = budget.record_read(read_bytes, default_window_bytes, now);
+        let open_window_bytes = if self.inbox.has_window_grant(index, now) {
+            RECEIVE_WINDOW_BYTES
+        } else if is_busy {
+            self.busy_peers.insert(index);
+            get_busy_window_bytes(self.busy_peers.len(), default_window_bytes)
+        } else {
+            default_window_bytes
+        };
         let is_proposer = self.proposer == Some(index);
         let window_bytes = budget.update_window(
             self.inbox.get_queued_bytes(index),
@@ -450,6 +501,9 @@ impl Worker {
             total_usage_bytes += usage_bytes;
             let peer = &mut self.peers[usize::from(index)];
             peer.budget.sample_usage(usage_bytes);
+            if !peer.budget.is_busy(now) {
+                self.busy_peers.remove(index);
+            }
             if let Some(link) = &mut peer.link
                 && link.check_liveness(
                     keep_alive_interval,

@@ -13,9 +13,11 @@ mod health;
 mod message_stream;
 mod metrics;
 mod pacer;
+mod relays;
 mod request_body;
 mod response_body;
 mod service;
+mod snapshots;
 mod subscriber;
 mod transfers;
 
@@ -41,6 +43,7 @@ use self::handshake::Handshaker;
 pub use self::health::add_health_service;
 pub use self::message_stream::{decode_messages, encode_messages};
 pub use self::metrics::ServerMetrics;
+pub(crate) use self::relays::RelayReports;
 use self::service::ViewService;
 use crate::ViewPublisher;
 use crate::limits::{ConnectionLimits, Listener, MAX_GRPC_CONNECTION_COUNT};
@@ -57,7 +60,7 @@ pub struct ServerOptions {
     pub max_connection_count: usize,
     /// At most three quarters of the connections may subscribe, so that writers can connect.
     pub max_subscriber_count: usize,
-    /// Most readers that fetch the table by chunks at one time.
+    /// Most readers that fetch the table at one time. Each holds up to 100 KiB of unsent responses.
     pub max_transfer_count: usize,
     /// Longest pause between two updates of a subscription. With few subscribers it is shorter.
     pub update_interval: Duration,
@@ -72,7 +75,7 @@ impl Default for ServerOptions {
         Self {
             max_connection_count: MAX_GRPC_CONNECTION_COUNT,
             max_subscriber_count: 4096,
-            max_transfer_count: 4,
+            max_transfer_count: 512,
             update_interval: Duration::from_millis(100),
             reader_thread_count: 2,
             retired_keys: HashMap::new(),

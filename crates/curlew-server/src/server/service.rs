@@ -3,13 +3,14 @@
 use std::net::IpAddr;
 use std::str::FromStr;
 use std::sync::Arc;
-use std::time::Instant;
 
 use bytes::Bytes;
 use curlew_rpc::proto::views_server::{Views, ViewsServer};
 use curlew_rpc::proto::{
-    EndTransferRequest, EndTransferResponse, GetCertificateRequest, GetCertificateResponse,
-    GetChunkRequest, GetChunkResponse, GetEntriesRequest, LookupAddressRequest, ProofResponse,
+    EndTransferRequest, EndTransferResponse, ForgetRelayRequest, ForgetRelayResponse,
+    GetCertificateRequest, GetCertificateResponse, GetChunkRequest, GetChunkResponse,
+    GetEntriesRequest, GetSnapshotRequest, ListRelaysRequest, ListRelaysResponse,
+    LookupAddressRequest, ProofResponse, ReportRelaysRequest, ReportRelaysResponse, SnapshotPart,
     SplitKeySpaceRequest, SplitKeySpaceResponse, SubscribeRequest, UnverifiedRoute, ViewUpdate,
 };
 use curlew_table::{ChunkQuery, OriginId, Prefix, Proof, RecordKey};
@@ -17,10 +18,12 @@ use curlew_types::{
     Availability, MAX_REQUEST_UPDATE_COUNT, ReaderProfile, Selected, SelectedTable, View,
     encode_borsh,
 };
+use futures::TryStreamExt;
 use futures::stream::{self, BoxStream};
 use tonic::{Request, Response, Status};
 
 use super::feed::{Feed, ServedView};
+use super::snapshots::Snapshots;
 use super::subscriber::Subscriber;
 use crate::limits::Peer;
 
@@ -28,6 +31,8 @@ use crate::limits::Peer;
 const MAX_REQUEST_BYTES: usize = 512 << 10;
 /// A proof of more prefixes is built on a blocking thread.
 const MAX_INLINE_PREFIX_COUNT: usize = 128;
+/// Larger lists of reports are added on a blocking thread.
+const MAX_INLINE_REPORT_BYTES: usize = 8 << 10;
 /// Most ranges in a split of the key space.
 const MAX_PART_COUNT: u32 = 256;
 
@@ -59,6 +64,7 @@ impl ViewService {
 #[tonic::async_trait]
 impl Views for ViewService {
     type SubscribeStream = BoxStream<'static, Result<ViewUpdate, Status>>;
+    type GetSnapshotStream = BoxStream<'static, Result<SnapshotPart, Status>>;
 
     async fn get_certificate(
         &self,
@@ -193,9 +199,7 @@ impl Views for ViewService {
 
     async fn get_chunk(&self, request: Request<GetChunkRequest>) -> Reply<GetChunkResponse> {
         let (peer, request) = split_request(request)?;
-        self.feed
-            .transfers
-            .renew_transfer(request.transfer_id, Instant::now())?;
+        self.feed.transfers.get_start_height(request.transfer_id)?;
         let query: ChunkQuery = borsh::from_slice(&request.query)
             .map_err(|error| Status::invalid_argument(format!("query is malformed: {error}")))?;
         let feed = Arc::clone(&self.feed);
@@ -211,14 +215,63 @@ impl Views for ViewService {
         self.feed.run_bulk_work(&peer, build_response).await?
     }
 
+    async fn get_snapshot(
+        &self,
+        request: Request<GetSnapshotRequest>,
+    ) -> Reply<Self::GetSnapshotStream> {
+        let height = (self.feed.transfers).get_start_height(request.get_ref().transfer_id)?;
+        let reader = Snapshots::open_reader(&self.feed, height)?;
+        let sent_bytes = self.feed.metrics.sent_chunk_bytes.clone();
+        let parts = stream::try_unfold(reader, |mut reader| async {
+            Ok(reader.read_part().await?.map(|part| (part, reader)))
+        });
+        let parts =
+            parts.inspect_ok(move |part| _ = sent_bytes.inc_by(part.chunk_part.len() as u64));
+        Ok(Response::new(Box::pin(parts)))
+    }
+
     async fn end_transfer(
         &self,
         request: Request<EndTransferRequest>,
     ) -> Reply<EndTransferResponse> {
         self.feed
             .transfers
-            .end_transfer(request.into_inner().transfer_id, Instant::now());
+            .end_transfer(request.into_inner().transfer_id);
         Ok(Response::new(EndTransferResponse {}))
+    }
+
+    async fn report_relays(
+        &self,
+        request: Request<ReportRelaysRequest>,
+    ) -> Reply<ReportRelaysResponse> {
+        let (peer, request) = split_request(request)?;
+        let (reports, reporter) = (
+            self.feed.publisher.get_relay_reports().clone(),
+            peer.clone(),
+        );
+        let is_small = request.reports.len() <= MAX_INLINE_REPORT_BYTES;
+        let add_reports = move || reports.add_reports(&reporter, &request);
+        match is_small {
+            true => add_reports()?,
+            false => self.feed.run_bulk_work(&peer, add_reports).await??,
+        }
+        Ok(Response::new(ReportRelaysResponse {}))
+    }
+
+    async fn list_relays(&self, request: Request<ListRelaysRequest>) -> Reply<ListRelaysResponse> {
+        let (peer, request) = split_request(request)?;
+        let reports = self.feed.publisher.get_relay_reports().clone();
+        let list_reports = move || Response::new(reports.list_reports(request.after_sequence));
+        self.feed.run_bulk_work(&peer, list_reports).await
+    }
+
+    async fn forget_relay(
+        &self,
+        request: Request<ForgetRelayRequest>,
+    ) -> Reply<ForgetRelayResponse> {
+        let registry = self.feed.publisher.get_relay_registry();
+        let forgotten_count = registry.lock().forget_relay(&request.get_ref().name) as u32;
+        Ok(Response::new(ForgetRelayResponse { forgotten_count }))
     }
 }
 

@@ -6,7 +6,7 @@ use curlew_types::{Cluster, Domain, NodeIndex, NodeSet, Signature, Signer, encod
 use super::BatchId;
 
 /// Upper bound on the positions between a lane's base and its last batch.
-pub const MAX_LANE_LENGTH: u64 = 256;
+pub const MAX_LANE_LENGTH: u64 = u8::MAX as u64;
 
 /// Assigns a batch to a position in the lane of `owner`.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -71,7 +71,7 @@ pub struct LaneFetch {
     pub owner: NodeIndex,
     pub after: u64,
     /// One bit for each position above `after`.
-    held: [u8; MAX_LANE_LENGTH as usize / 8],
+    held: [u8; MAX_LANE_LENGTH.div_ceil(8) as usize],
 }
 
 impl LaneFetch {
@@ -103,27 +103,50 @@ impl LaneFetch {
     }
 }
 
-/// The position up to which the sender has verified each of some lanes.
-#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
-pub struct LaneReport {
-    pub lanes: NodeSet,
-    /// The low bits of each position, in the order of `lanes`. All nodes send these to all nodes.
-    pub positions: Vec<u16>,
+/// The consecutive positions of one lane that a node has verified. Those up to its base are not among
+/// them, or an owner could get a quorum for a batch by telling the others to skip it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LaneRange {
+    /// The low bits of the last position. All nodes send these to all nodes.
+    pub last: u16,
+    pub length: u8,
 }
 
-impl LaneReport {
-    pub fn iter_positions(&self) -> impl Iterator<Item = (NodeIndex, u16)> {
-        self.lanes.iter().zip(self.positions.iter().copied())
+impl LaneRange {
+    /// Returns the positions above `base` and up to `last`, or as many of the highest as a lane has.
+    pub fn new(base: u64, last: u64) -> Self {
+        Self {
+            last: last as u16,
+            length: last.saturating_sub(base).min(MAX_LANE_LENGTH) as u8,
+        }
+    }
+
+    pub fn contains(self, position: u64) -> bool {
+        self.last.wrapping_sub(position as u16) < self.length.into()
     }
 }
 
-impl FromIterator<(NodeIndex, u64)> for LaneReport {
+/// What the sender has verified of some lanes.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct LaneReport {
+    pub lanes: NodeSet,
+    /// In the order of `lanes`.
+    pub ranges: Vec<LaneRange>,
+}
+
+impl LaneReport {
+    pub fn iter_ranges(&self) -> impl Iterator<Item = (NodeIndex, LaneRange)> {
+        self.lanes.iter().zip(self.ranges.iter().copied())
+    }
+}
+
+impl FromIterator<(NodeIndex, LaneRange)> for LaneReport {
     /// The owners must ascend.
-    fn from_iter<I: IntoIterator<Item = (NodeIndex, u64)>>(positions: I) -> Self {
+    fn from_iter<I: IntoIterator<Item = (NodeIndex, LaneRange)>>(ranges: I) -> Self {
         let mut report = Self::default();
-        for (owner, position) in positions {
+        for (owner, range) in ranges {
             report.lanes.insert(owner);
-            report.positions.push(position as u16);
+            report.ranges.push(range);
         }
         report
     }

@@ -12,7 +12,7 @@ use curlew_types::{
 };
 
 pub use self::envelope::Envelope;
-pub use self::lane::{LaneFetch, LaneHeader, LaneReport, MAX_LANE_LENGTH};
+pub use self::lane::{LaneFetch, LaneHeader, LaneRange, LaneReport, MAX_LANE_LENGTH};
 use crate::Deficits;
 use crate::Role;
 use crate::interface::Priority;

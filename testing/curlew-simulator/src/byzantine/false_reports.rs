@@ -1,7 +1,7 @@
 //! Reports batches that it does not hold, so that a quorum of reports needs only the faster half of
 //! the honest nodes. It serves no fetch, and votes only for faulty proposers, which ignore forwards.
 
-use curlew_protocol::message::{LaneReport, MAX_LANE_LENGTH, Message};
+use curlew_protocol::message::{LaneRange, LaneReport, MAX_LANE_LENGTH, Message};
 use curlew_types::{NodeIndex, NodeSet};
 
 use super::{Attack, Context, is_vote};
@@ -11,8 +11,11 @@ pub(super) struct FalseReports;
 /// Claims the batches that the owners of `report` have yet to write.
 pub(super) fn advance_report(context: &Context, report: &mut LaneReport) {
     context.count_attack("false_reports", 1);
-    for position in &mut report.positions {
-        *position = position.wrapping_add(MAX_LANE_LENGTH as u16 / 2);
+    for range in &mut report.ranges {
+        *range = LaneRange::new(
+            0,
+            u64::from(range.last) + (1 << u16::BITS) + MAX_LANE_LENGTH / 2,
+        );
     }
 }
 

@@ -29,7 +29,7 @@ pub(super) enum Delivery {
     Drip,
     /// Each node gets another batch for each position.
     Fork,
-    /// The proposer gets another base than the other nodes, or the lane has gaps.
+    /// Either the proposer or all others are told to skip each batch, or the lane has gaps.
     FalseBase,
 }
 
@@ -93,11 +93,16 @@ impl FaultyOwner {
                 holders.iter().take(1).collect()
             }
             (Delivery::FalseBase, 0) => honest,
-            (Delivery::FalseBase, _) => {
+            (Delivery::FalseBase, variant) => {
                 let position = self.lane.get_position();
                 let header = sign_lane_header(context, position, position, &body);
-                context.send_message(proposer_only, &Message::LaneHeaders(vec![header]));
-                honest - proposer_only
+                let skipping = if variant == 1 {
+                    proposer_only
+                } else {
+                    honest - proposer_only
+                };
+                context.send_message(skipping, &Message::LaneHeaders(vec![header]));
+                honest - skipping
             }
         };
         context.send_message(to, &message);

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use curlew_protocol::message::{BatchBody, LaneHeader, LaneReport, Message};
-use curlew_types::{NodeIndex, NodeSet};
+use curlew_protocol::message::{BatchBody, LaneHeader, LaneRange, LaneReport, Message};
+use curlew_types::NodeSet;
 
 use super::Context;
 use super::forgery::sign_lane_header;
@@ -81,14 +81,14 @@ pub(super) fn build_false_report(context: &Context) -> LaneReport {
     (context
         .get_faulty_nodes()
         .iter()
-        .map(|owner| (owner, position)))
+        .map(|owner| (owner, LaneRange::new(0, position))))
     .collect()
 }
 
 /// Returns the part of `report` about `owners`.
 pub(super) fn select_lanes(report: &LaneReport, owners: NodeSet) -> LaneReport {
-    (report.iter_positions())
-        .filter(|(owner, _)| owners.contains(*owner))
-        .map(|(owner, position): (NodeIndex, u16)| (owner, position.into()))
-        .collect()
+    (report
+        .iter_ranges()
+        .filter(|(owner, _)| owners.contains(*owner)))
+    .collect()
 }

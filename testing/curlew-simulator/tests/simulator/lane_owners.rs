@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
-use curlew_protocol::message::{BatchBody, LaneHeader, Message};
+use curlew_protocol::message::{BatchBody, LaneHeader, LaneRange, Message};
 use curlew_simulator::Simulator;
 use curlew_types::{NodeIndex, NodeSet, WireRequest};
 
@@ -64,7 +64,7 @@ impl LaneOwners {
         let positions = self
             .0
             .iter()
-            .map(|(owner, count)| (*owner, FIRST_BASE + count));
+            .map(|(owner, count)| (*owner, LaneRange::new(FIRST_BASE, FIRST_BASE + count)));
         let report = Message::LaneReport(positions.collect());
         (self.0.keys()).try_for_each(|owner| simulator.inject_message(*owner, to, &report))
     }

@@ -8,7 +8,7 @@ use curlew_types::{Height, MAX_REQUEST_BYTES, NodeIndex, NodeSet, Request};
 
 use crate::context::Context;
 use crate::mempool::{Batch, BatchStore, Unusable};
-use crate::message::{BatchBody, LaneHeader, MAX_LANE_LENGTH};
+use crate::message::{BatchBody, LaneHeader, LaneRange, MAX_LANE_LENGTH};
 use crate::misbehavior::Misbehavior;
 use crate::outbox::Transmissions;
 use crate::tuning::RETRY_TIMEOUT;
@@ -47,13 +47,9 @@ pub(super) struct Lane {
     entries: BTreeMap<u64, Entry>,
     /// This node has verified every entry up to here.
     verified_position: u64,
-    /// The low bits of the position that each node has reported last.
-    reports: Vec<Option<u16>>,
+    /// The range that each node has reported last.
+    reports: Vec<Option<LaneRange>>,
     next_lookup_at: Duration,
-}
-
-fn covers_position(report: u16, position: u64) -> bool {
-    u64::from(report.wrapping_sub(position as u16)) <= MAX_LANE_LENGTH
 }
 
 impl Lane {
@@ -109,6 +105,10 @@ impl Lane {
         self.verified_position
     }
 
+    pub fn get_verified_range(&self) -> LaneRange {
+        LaneRange::new(self.base, self.verified_position)
+    }
+
     /// Returns the position before the first gap.
     pub fn find_last_contiguous(&self) -> u64 {
         let first = self.verified_position + 1;
@@ -125,7 +125,7 @@ impl Lane {
     /// lead. A node whose report has unknown high bits counts as `MAX_LANE_LENGTH` ahead.
     pub fn iter_leads(&self, position: u64) -> impl Iterator<Item = (NodeIndex, u64)> {
         (0..).zip(&self.reports).filter_map(move |(node, report)| {
-            let lag = u64::from((position as u16).wrapping_sub((*report)?));
+            let lag = u64::from((position as u16).wrapping_sub((*report)?.last));
             (lag > MAX_LANE_LENGTH || self.base_header.is_none())
                 .then(|| (node, ((1 << u16::BITS) - lag).min(MAX_LANE_LENGTH)))
         })
@@ -191,7 +191,7 @@ impl Lane {
             transmissions: Transmissions::default(),
         };
         for (node, report) in (0..).zip(&self.reports) {
-            if report.is_some_and(|report| covers_position(report, position)) {
+            if report.is_some_and(|report| report.contains(position)) {
                 entry.add_holder(context, store, node);
             }
         }
@@ -214,13 +214,13 @@ impl Lane {
         context: &Context,
         store: &mut BatchStore,
         node: NodeIndex,
-        report: u16,
+        report: LaneRange,
     ) -> bool {
         let mut has_new_quorum = false;
         if self.reports[usize::from(node)].replace(report) != Some(report) {
             for (&position, entry) in &mut self.entries {
                 has_new_quorum |=
-                    covers_position(report, position) && entry.add_holder(context, store, node);
+                    report.contains(position) && entry.add_holder(context, store, node);
             }
         }
         has_new_quorum
@@ -262,9 +262,9 @@ impl Lane {
             }
             self.verified_position += 1;
         }
-        let report = self.verified_position as u16;
-        let is_changed =
-            self.base_header.is_some() && self.reports[usize::from(context.node)] != Some(report);
+        let report = self.get_verified_range();
+        let is_changed = self.base_header.is_some()
+            && self.reports[usize::from(context.node)].is_none_or(|own| own.last != report.last);
         if is_changed {
             self.record_report(context, store, context.node, report);
         }

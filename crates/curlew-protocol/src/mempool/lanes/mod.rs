@@ -258,12 +258,12 @@ impl Lanes {
         report: &LaneReport,
     ) -> Result<(), Misbehavior> {
         check_format(
-            report.lanes.len() == report.positions.len()
+            report.lanes.len() == report.ranges.len()
                 && (report.lanes - context.cluster.get_all_nodes()).is_empty(),
-            "a report's lanes do not match its positions or the nodes",
+            "a report's lanes do not match its ranges or the nodes",
         )?;
-        for (owner, position) in report.iter_positions() {
-            if self.lanes[usize::from(owner)].record_report(context, store, sender, position) {
+        for (owner, range) in report.iter_ranges() {
+            if self.lanes[usize::from(owner)].record_report(context, store, sender, range) {
                 self.proposable.insert(owner);
                 self.scheduler.wake();
             }

@@ -55,7 +55,7 @@ impl Reporter {
             .filter(|(owner, lane)| {
                 self.changed.contains(*owner) || lane.iter_unsettled().next().is_some()
             })
-            .map(|(owner, lane)| (owner, lane.get_verified_position()))
+            .map(|(owner, lane)| (owner, lane.get_verified_range()))
             .collect();
         let mut to = NodeSet::from_iter(context.get_proposer()) & context.get_other_nodes();
         self.is_proposer_report_due = false;

@@ -95,7 +95,8 @@ pub const FORWARDER_COUNT: usize = 2;
 pub const EFFICIENT_BATCH_BYTES: usize = 16 << 10;
 pub const VERIFICATION_INTERVAL: Duration = multiply_delta(0.01);
 /// The load that a cluster is sized for: 20,000 requests of one update each second.
-pub const PEAK_BYTES_PER_SECOND: usize = 20_000 * 110;
+pub const PEAK_REQUEST_RATE: usize = 20_000;
+pub const PEAK_BYTES_PER_SECOND: usize = PEAK_REQUEST_RATE * 110;
 /// The admission window holds what was decided in this time. It exceeds the latency of a busy host, or of a
 /// cluster with `f` silent nodes, which would otherwise shrink the windows without any queue.
 pub const TARGET_LATENCY: Duration = multiply_delta(6.5);

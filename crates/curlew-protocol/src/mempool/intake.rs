@@ -86,6 +86,10 @@ impl Intake {
         }
     }
 
+    pub(super) fn is_window_nearly_full(&self, queued_bytes: usize) -> bool {
+        self.undecided_bytes + queued_bytes > self.window.get_byte_count() * 3 / 4
+    }
+
     pub(super) fn is_stalled(&self, context: &Context) -> bool {
         (self.decided_at).is_none_or(|time| context.has_expired(time, RETRY_TIMEOUT))
     }

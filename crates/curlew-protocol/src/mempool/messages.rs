@@ -12,8 +12,19 @@ use crate::misbehavior::{Misbehavior, check_format};
 use crate::tuning::MAX_BATCH_BYTES;
 
 impl Mempool {
+    /// A busy source leaves a part of the proposer's window to the others.
+    fn must_wait(&self, context: &Context, source: NodeIndex) -> bool {
+        let queued_bytes = self.queue.get_byte_count() + self.verifier.get_queue_bytes();
+        self.throttle.is_blocked(source, context.now)
+            || (self.throttle.is_busy(source, context.now)
+                && self.intake.is_window_nearly_full(queued_bytes))
+    }
+
     pub fn handle_forward(&mut self, context: &Context, sender: NodeIndex, body: BatchBody) {
-        if self.is_proposing && body.get_byte_count() <= MAX_BATCH_BYTES {
+        if self.is_proposing
+            && body.get_byte_count() <= MAX_BATCH_BYTES
+            && !self.must_wait(context, sender)
+        {
             (self.queue).push_batch(Class::Forwarded, sender, body, context.now);
         }
     }
@@ -51,6 +62,10 @@ impl Mempool {
         let length = nack.batch_ids.len().max(nack.batches.len());
         check_format(length <= MAX_LIST_LENGTH, "a nack exceeds MAX_LIST_LENGTH")?;
         if self.is_proposing {
+            // While certificates form without the sender, its batches can wait.
+            if self.must_wait(context, sender) && !self.intake.is_stalled(context) {
+                return Ok(());
+            }
             let mut ids = nack.batch_ids.clone();
             ids.retain(|id| {
                 !chain.get_batches().contains_key(id)

@@ -15,6 +15,7 @@ mod queue;
 mod rate_limits;
 mod retrieval;
 mod store;
+mod throttle;
 mod tracker;
 mod verification;
 mod window;
@@ -38,6 +39,7 @@ pub(crate) use self::rate_limits::DeficitReport;
 use self::rate_limits::RateLimits;
 use self::retrieval::Retrieval;
 pub(crate) use self::store::{BatchStore, Unusable};
+use self::throttle::Throttle;
 use self::verification::{Origin, Source, Verifier};
 pub use self::verification::{VerificationJob, VerificationOutput};
 use self::window::DecidedRate;
@@ -69,6 +71,7 @@ pub(crate) struct Mempool {
     retrieval: Retrieval,
     queue: VerificationQueue,
     verifier: Verifier,
+    throttle: Throttle,
     decided_rate: DecidedRate,
     /// The heights at which the chain took its most recent requests.
     proposed_heights: RecentIds<Height>,
@@ -101,6 +104,7 @@ impl Mempool {
             retrieval: Retrieval::new(cluster),
             queue: VerificationQueue::default(),
             verifier: Verifier::new(),
+            throttle: Throttle::new(cluster.get_node_count()),
             decided_rate: DecidedRate::default(),
             proposed_heights: RecentIds::new(PROPOSED_ID_COUNT),
             next_queue_job_at: Duration::ZERO,
@@ -137,9 +141,12 @@ impl Mempool {
         // A certified view that this node has yet to adopt may hold the batches.
         let behind_since = safety.get_certificates().iter_unadopted().last();
         let time = behind_since.map_or(context.now, |(_, time)| *time);
-        self.lanes
-            .has_overdue_batch(context, time, self.writer.is_delayed(context))
-            || (self.boot_requests).has_overdue_request(context, safety.get_chain())
+        self.lanes.has_overdue_batch(
+            context,
+            &self.throttle,
+            time,
+            self.writer.is_delayed(context),
+        ) || (self.boot_requests).has_overdue_request(context, safety.get_chain())
     }
 
     /// Returns whether the proposer keeps leaving most small requests to the lanes, although those show no overload.
@@ -269,6 +276,10 @@ impl Mempool {
         }
         self.intake.remove_decided(context, chain);
         (self.intake).update_window(context, self.decided_rate.get_bytes_per_second());
+        let is_late = self.lanes.lags_by(context, LAG_TIMEOUT)
+            || (self.intake.tracker.iter().next())
+                .is_some_and(|entry| context.has_expired(entry.added_at, LAG_TIMEOUT));
+        self.throttle.poll(is_late, now);
         let boot_requests = self.boot_requests.poll(context, chain);
         if self.is_proposing {
             (self.intake).add_requests(&boot_requests, Limits::default(), now);
@@ -379,7 +390,8 @@ impl Mempool {
         // While the cluster lags, more jobs would take the processors from the joins and votes.
         while (!self.lanes.lags_by(context, LAG_TIMEOUT) || verifier.is_idle(Source::Lanes))
             && verifier.start_job(context, decided, Source::Lanes, |context| {
-                Some((Origin::Lane, self.lanes.take_unverified(context, store)?))
+                let (owner, body) = self.lanes.take_unverified(context, store, &self.throttle)?;
+                Some((Origin::Lane(Some(owner)), body))
             })
         {}
         while self.queue.get_byte_count() > 0
@@ -406,8 +418,17 @@ impl Mempool {
         let mut sources = NodeSet::default();
         let max_boot_height = get_max_boot_height(context, chain);
         for (origin, id, result) in self.verifier.finish_job(output) {
+            if let Ok(batch) = &result {
+                let source = match origin {
+                    Origin::Lane(owner) => owner,
+                    Origin::Forwarded(peer) => Some(peer),
+                    Origin::Nacked(peer) => (!self.intake.is_stalled(context)).then_some(peer),
+                    Origin::Proposed => None,
+                };
+                self.throttle.charge_batch(batch, source, context.now);
+            }
             let (peer, limits) = match origin {
-                Origin::Proposed | Origin::Lane => {
+                Origin::Proposed | Origin::Lane(_) => {
                     self.store.set_result(&id, result.ok());
                     continue;
                 }

@@ -246,7 +246,7 @@ impl BatchStore {
                 let is_pinned = self.entries[&id].pin_count > 0;
                 return Some((
                     if is_pinned {
-                        Origin::Lane
+                        Origin::Lane(None)
                     } else {
                         Origin::Proposed
                     },

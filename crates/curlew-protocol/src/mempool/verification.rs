@@ -43,7 +43,8 @@ pub(super) enum Origin {
     Forwarded(NodeIndex),
     Nacked(NodeIndex),
     /// It is in a lane, so every node must agree on whether it is valid.
-    Lane,
+    /// Holds the owner, unless a proposal has asked for the batch.
+    Lane(Option<NodeIndex>),
 }
 
 /// The requests that this node has recently verified, shared by its jobs.
@@ -276,7 +277,7 @@ impl VerificationJob {
                         .is_some_and(|request| request.is_dominated_by(&self.decided))
             }
             Origin::Forwarded(_) | Origin::Nacked(_) => true,
-            Origin::Lane => false,
+            Origin::Lane(_) => false,
         })
     }
 

@@ -33,7 +33,7 @@ use super::{Config, Operators, Resources, Simulator, Usage};
 const STARTUP_DURATION: Duration = Duration::from_secs(10);
 
 /// Larger clusters need `Config::shares_batches` to fit a machine.
-const MAX_UNSHARED_NODE_COUNT: u16 = 32;
+const MAX_UNSHARED_NODE_COUNT: u16 = 15;
 
 #[derive(Clone, Copy, Debug, clap::Parser)]
 #[command(args_override_self = true)]

@@ -20,6 +20,7 @@ use self::repair::Repair;
 use self::reporter::Reporter;
 use self::scheduler::Scheduler;
 pub(super) use self::writer::LaneWriter;
+use super::throttle::Throttle;
 use super::{Batch, BatchStore};
 use crate::context::Context;
 use crate::dissemination::Links;
@@ -76,8 +77,18 @@ impl Lanes {
     /// Returns whether the proposer has left a reported batch undecided for too long, as of `time`.
     /// Another node's lane gets longer, since only this node may have seen a quorum for it. So does the
     /// own one while it `is_delayed`, since the proposer may then be that far behind the quorum.
-    pub fn has_overdue_batch(&self, context: &Context, time: Duration, is_delayed: bool) -> bool {
+    pub fn has_overdue_batch(
+        &self,
+        context: &Context,
+        throttle: &Throttle,
+        time: Duration,
+        is_delayed: bool,
+    ) -> bool {
         (0..).zip(&self.lanes).any(|(owner, lane)| {
+            // The other nodes may hold this lane back too, so that the proposer lacks their reports.
+            if owner != context.node && throttle.is_busy(owner, context.now) {
+                return false;
+            }
             let timeout = match owner == context.node && !is_delayed {
                 true => DECISION_TIMEOUT,
                 false => OVERDUE_TIMEOUT,
@@ -337,8 +348,10 @@ impl Lanes {
         &mut self,
         context: &Context,
         store: &mut BatchStore,
-    ) -> Option<BatchBody> {
-        self.scheduler.take_unverified(context, &self.lanes, store)
+        throttle: &Throttle,
+    ) -> Option<(NodeIndex, BatchBody)> {
+        self.scheduler
+            .take_unverified(context, &self.lanes, store, throttle)
     }
 
     fn advance_lane(&mut self, context: &mut Context, store: &mut BatchStore, owner: NodeIndex) {

@@ -11,6 +11,7 @@ use curlew_types::{Cluster, NodeIndex};
 use super::lane::Lane;
 use crate::context::Context;
 use crate::mempool::BatchStore;
+use crate::mempool::throttle::Throttle;
 use crate::mempool::window::RecentSum;
 use crate::message::BatchBody;
 use crate::tuning::{DECISION_TIMEOUT, LAG_TIMEOUT, REQUEST_LIFETIME};
@@ -84,7 +85,8 @@ impl Scheduler {
         context: &Context,
         lanes: &[Lane],
         store: &mut BatchStore,
-    ) -> Option<BatchBody> {
+        throttle: &Throttle,
+    ) -> Option<(NodeIndex, BatchBody)> {
         if !self.is_due {
             return None;
         }
@@ -100,6 +102,9 @@ impl Scheduler {
             let lane = &lanes[usize::from(owner)];
             id = (lane.find_unverified(store))
                 .filter(|entry| {
+                    entry.holders.len() >= quorum || !throttle.is_blocked(owner, context.now)
+                })
+                .filter(|entry| {
                     entry.holders.len() >= min_holder_count
                         || lane.count_unsettled_bytes(..entry.header.position) == 0
                         || lane.count_unsettled_bytes(..) <= self.share_bytes
@@ -113,6 +118,6 @@ impl Scheduler {
         let body = store.start_verification(&id?)?;
         self.queue.charge_flow(owner, body.get_byte_count() as u64);
         self.unsettled_bytes += body.get_byte_count();
-        Some(body)
+        Some((owner, body))
     }
 }

@@ -1,0 +1,165 @@
+//! Keeps a few busy operators from saturating the nodes' processors, which would delay everyone.
+//!
+//! A faulty node ignores its windows, so receivers pace it. Each node limits the requests that it
+//! verifies, and leaves the busy operators what the others do not use. The limit falls when decisions are
+//! late. A batch's operators are known only after its verification, so its source waits afterward.
+
+use std::time::Duration;
+
+use curlew_scheduling::TokenBucket;
+use curlew_types::{Author, NodeIndex};
+use foldhash::HashMap;
+
+use super::Batch;
+use crate::tuning::{LAG_TIMEOUT, PEAK_REQUEST_RATE};
+
+/// An operator is busy while it exceeds this rate. All busy ones together always get as much.
+const GUARANTEED_RATE: usize = PEAK_REQUEST_RATE / 10;
+const INITIAL_LIMIT: f64 = 1.5 * PEAK_REQUEST_RATE as f64;
+/// After a late decision, the limit is this fraction of the measured rate.
+const DECREASE_FACTOR: f64 = 0.5;
+/// The limit's growth in each second in which a source waits.
+const GROWTH_FACTOR: f64 = 1.05;
+/// A node also verifies what a quorum has reported, so a source can exceed its limit for long.
+const MAX_BLOCK_DURATION: Duration = Duration::from_secs(10);
+
+/// A moving average of the requests per second, over about `LAG_TIMEOUT`.
+#[derive(Default)]
+struct Rate(f64);
+
+impl Rate {
+    fn add_requests(&mut self, request_count: usize) {
+        self.0 += request_count as f64 / LAG_TIMEOUT.as_secs_f64();
+    }
+
+    fn decay(&mut self, elapsed: Duration) {
+        self.0 /= 1.0 + elapsed.div_duration_f64(LAG_TIMEOUT);
+    }
+}
+
+pub(crate) struct Throttle {
+    operators: HashMap<Author, TokenBucket>,
+    /// By node: until when its lane, forwards and nacks wait.
+    blocked_until: Vec<Duration>,
+    /// The requests per second of all operators together. Never below the peak load.
+    limit: f64,
+    busy_rate: Rate,
+    other_rate: Rate,
+    next_decrease_at: Duration,
+    polled_at: Duration,
+}
+
+impl Throttle {
+    pub fn new(node_count: usize) -> Self {
+        Self {
+            operators: HashMap::default(),
+            blocked_until: vec![Duration::ZERO; node_count],
+            limit: INITIAL_LIMIT,
+            busy_rate: Rate::default(),
+            other_rate: Rate::default(),
+            next_decrease_at: Duration::ZERO,
+            polled_at: Duration::ZERO,
+        }
+    }
+
+    pub fn is_blocked(&self, source: NodeIndex, now: Duration) -> bool {
+        now < self.blocked_until[usize::from(source)]
+    }
+
+    /// Returns whether `source` has recently sent requests of a busy operator.
+    pub fn is_busy(&self, source: NodeIndex, now: Duration) -> bool {
+        self.is_blocked(source, now.saturating_sub(LAG_TIMEOUT))
+    }
+
+    fn count_blocked(&self, time: Duration) -> usize {
+        (self.blocked_until.iter().filter(|until| time < **until)).count()
+    }
+
+    /// Records a verified `batch`. `source` is `None` if no node can be asked to wait for it.
+    pub fn charge_batch(&mut self, batch: &Batch, source: Option<NodeIndex>, now: Duration) {
+        let requests = batch.get_requests();
+        let Some(source) = source else {
+            return self.other_rate.add_requests(requests.len());
+        };
+        let is_busy = |author: &Author| {
+            let build_bucket = || TokenBucket::new(GUARANTEED_RATE, GUARANTEED_RATE);
+            !(self.operators.entry(*author).or_insert_with(build_bucket)).try_take(1, now)
+        };
+        let busy_count = (requests.iter().map(|request| request.get_author()))
+            .filter(is_busy)
+            .count();
+        self.other_rate.add_requests(requests.len() - busy_count);
+        if busy_count > 0 {
+            self.busy_rate.add_requests(busy_count);
+            let source_count = self.count_blocked(now.saturating_sub(LAG_TIMEOUT))
+                + usize::from(!self.is_busy(source, now));
+            let rate = (self.limit - self.other_rate.0).max(GUARANTEED_RATE as f64);
+            let delay = Duration::from_secs_f64((busy_count * source_count) as f64 / rate);
+            // A source within its rate may send bursts.
+            let until = &mut self.blocked_until[usize::from(source)];
+            *until = ((*until).max(now.saturating_sub(LAG_TIMEOUT / 3)) + delay)
+                .min(now + MAX_BLOCK_DURATION);
+        }
+    }
+
+    /// `is_late` says that a request has waited `LAG_TIMEOUT` for its decision.
+    pub fn poll(&mut self, is_late: bool, now: Duration) {
+        let elapsed = now - std::mem::replace(&mut self.polled_at, now);
+        self.busy_rate.decay(elapsed);
+        self.other_rate.decay(elapsed);
+        let rate = self.busy_rate.0 + self.other_rate.0;
+        if !is_late && self.count_blocked(now) > 0 && self.limit < 2.0 * rate {
+            self.limit *= GROWTH_FACTOR.powf(elapsed.min(LAG_TIMEOUT).as_secs_f64());
+        } else if is_late
+            && self.busy_rate.0 > GUARANTEED_RATE as f64
+            && now >= self.next_decrease_at
+        {
+            self.limit = (self.limit.min(rate) * DECREASE_FACTOR).max(PEAK_REQUEST_RATE as f64);
+            self.next_decrease_at = now + LAG_TIMEOUT;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_requests::sign_withdrawal;
+    use crate::tuning::POLL_INTERVAL;
+
+    /// Three sources each offer `batch_size` requests of one operator at each poll, beside `other_rate`.
+    /// Returns the requests that they get in the last of ten seconds.
+    fn measure_rate(batch_size: usize, other_rate: usize, is_late: bool) -> usize {
+        let (mut throttle, mut request_count) = (Throttle::new(4), 0);
+        let [batch, other] =
+            [batch_size, other_rate / 40].map(|count| Batch::seal(vec![sign_withdrawal(1); count]));
+        for now in (1..=400).map(|index| POLL_INTERVAL * index) {
+            throttle.charge_batch(&other, None, now);
+            for source in 0..3 {
+                if !throttle.is_blocked(source, now) {
+                    throttle.charge_batch(&batch, Some(source), now);
+                    request_count += batch_size * usize::from(now > Duration::from_secs(9));
+                }
+            }
+            throttle.poll(is_late, now);
+            assert!(!throttle.is_busy(3, now));
+        }
+        request_count
+    }
+
+    #[test]
+    fn leave_busy_operator_rest_of_peak_while_decisions_are_late() {
+        // Its own guaranteed rate counts toward the others'.
+        for (batch_size, other_rate, is_late, expected) in [
+            (150, 0, true, 18_000..=18_000),
+            (500, 0, true, 17_000..=23_000),
+            (500, 20_000, true, 3_000..=6_000),
+            (500, 0, false, 42_000..=52_000),
+        ] {
+            let rate = measure_rate(batch_size, other_rate, is_late);
+            assert!(
+                expected.contains(&rate),
+                "batch_size {batch_size}, other_rate {other_rate}: {rate}"
+            );
+        }
+    }
+}

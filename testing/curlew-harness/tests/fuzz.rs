@@ -108,6 +108,18 @@ fn cover_each_target_with_test_and_binary() {
     }
 }
 
+/// Mutations rarely turn one kind of message into a valid other one.
+#[test]
+fn seed_each_kind_of_message() {
+    let seeds = (find_target("message").unwrap().build_seeds)().unwrap();
+    let seeded_tags = BTreeSet::from_iter(seeds.iter().map(|seed| seed[0]));
+    let is_known = |tag: &u8| {
+        let error = curlew_protocol::message::Message::decode(&[*tag]).unwrap_err();
+        !error.to_string().contains("variant")
+    };
+    assert_eq!(seeded_tags, (0..=u8::MAX).filter(is_known).collect());
+}
+
 /// A simulation is too slow for random mutation to hit every integer field.
 #[test]
 #[ignore = "takes minutes"]

@@ -295,6 +295,11 @@ pub fn build_message_seeds() -> Result<Vec<Vec<u8>>> {
             Message::Nack(Box::new(nack)),
             Message::LaneHeaders(headers.to_vec()),
             Message::LaneFork(Box::new(headers)),
+            Message::Probe(0),
+            Message::Echo {
+                probe: 0,
+                certificate: None,
+            },
             Message::LaneFetch(LaneFetch::new(0, 0, [2])),
         ])
         .map(|message| message.encode().to_vec());

@@ -205,7 +205,7 @@ impl fmt::Display for LoadReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(
             formatter,
-            "  seconds  requests    failed  receipts/s    p50 ms    p99 ms  region p99  connections/s  hedged/s  refused/s  announced/s"
+            "  seconds  requests    failed  receipts/s    p50 ms    p99 ms  region p99  connections/s  hedged/s  refused/s   in lanes/s"
         )?;
         for window in self.windows.iter().chain([&self.total]) {
             let duration_s = (window.period.end - window.period.start).as_secs();

@@ -33,7 +33,7 @@ use self::capacity::Capacity;
 use self::forwarder::Forwarder;
 use self::ingress::Ingress;
 use self::intake::{Intake, Limits};
-use self::lanes::{LaneWriter, Lanes};
+use self::lanes::{LaneWriter, Lanes, Stage};
 use self::queue::VerificationQueue;
 pub(crate) use self::rate_limits::DeficitReport;
 use self::rate_limits::RateLimits;
@@ -137,7 +137,13 @@ impl Mempool {
         heights.into_iter().flatten().min()
     }
 
-    pub fn has_overdue_request(&self, context: &Context, safety: &Safety) -> bool {
+    /// `proposed_height` is that of the newest proposal that this node has received.
+    pub fn has_overdue_request(
+        &self,
+        context: &Context,
+        safety: &Safety,
+        proposed_height: Option<Height>,
+    ) -> bool {
         // A certified view that this node has yet to adopt may hold the batches.
         let behind_since = safety.get_certificates().iter_unadopted().last();
         let time = behind_since.map_or(context.now, |(_, time)| *time);
@@ -146,6 +152,7 @@ impl Mempool {
             &self.throttle,
             time,
             self.writer.is_delayed(context),
+            proposed_height <= Some(safety.get_chain().get_tip_height()),
         ) || (self.boot_requests).has_overdue_request(context, safety.get_chain())
     }
 
@@ -216,7 +223,7 @@ impl Mempool {
         self.ingress.tracker.record_proposal(batches, height);
         self.forwarder.record_proposal(&self.ingress.tracker, now);
         self.intake.tracker.record_proposal(batches, height);
-        self.lanes.record_proposal(batches, height);
+        self.lanes.record_proposal(batches, height, now);
     }
 
     /// Records that the chain has dropped its entries.
@@ -265,7 +272,7 @@ impl Mempool {
             self.submit_requests(context, safety, deferred, None);
         }
         self.ingress.poll(context, safety, &self.rate_limits);
-        self.poll_lanes(context, chain.get_base_table(), links);
+        self.poll_lanes(context, chain, links);
         self.poll_windows(context, chain, links, has_quorum);
         (self.intake.tracker).look_up_unproposed(chain, now, |_| false);
         if self
@@ -290,17 +297,31 @@ impl Mempool {
 
     /// An honest proposer drops the requests that exceed a rate limit or `max_entry_count`. Every node
     /// sees that in its decided table, so such requests start no timer.
-    fn poll_lanes(&mut self, context: &mut Context, decided: &Table, links: &Links) {
-        let (capacity, now) = (Capacity::new(context, decided), context.now);
+    fn poll_lanes(&mut self, context: &mut Context, chain: &ProposalChain, links: &Links) {
+        let (decided, tip, now) = (chain.get_base_table(), chain.get_tip_table(), context.now);
+        let capacities = [decided, tip].map(|table| Capacity::new(context, table));
+        let is_dropped = |request: &Request, capacity: &Capacity| {
+            self.rate_limits.is_in_debt(request.get_author(), now)
+                || capacity.check_request(request).is_err()
+        };
+        let is_proposed =
+            |request: &Request| request.is_dominated_by(tip) || is_dropped(request, &capacities[1]);
         let is_settled = |request: &Request| {
             request.is_dominated_by(decided)
-                || (!self.ingress.tracker.contains(request)
-                    && (self.rate_limits.is_in_debt(request.get_author(), now)
-                        || capacity.check_request(request).is_err()))
+                || (!self.ingress.tracker.contains(request) && is_dropped(request, &capacities[0]))
+        };
+        let find_stage = |requests: &[Request]| {
+            if requests.iter().all(is_settled) {
+                Stage::Settled
+            } else if requests.iter().all(is_proposed) {
+                Stage::Proposed(chain.get_tip_height())
+            } else {
+                Stage::Unproposed
+            }
         };
         let rate = self.decided_rate.get_bytes_per_second();
         self.lanes
-            .poll(context, &mut self.store, links, rate, is_settled);
+            .poll(context, &mut self.store, links, rate, find_stage);
         self.writer.poll(context, &mut self.lanes, &mut self.store);
     }
 
@@ -321,13 +342,13 @@ impl Mempool {
         }
         let expired = self.writer.take_expired_requests(context);
         self.ingress.refuse_as_overloaded(context, &expired);
-        let is_bypassed = self.forwarder.is_mostly_bypassed(context.now)
-            && !self.writer.is_delayed(context)
-            && context.backlogged_peers.is_empty();
+        let is_bypassed =
+            self.forwarder.is_mostly_bypassed(context.now) && !self.writer.is_delayed(context);
         self.bypassed_since = is_bypassed.then(|| self.bypassed_since.unwrap_or(context.now));
         if !has_quorum {
             self.forwarder.window.forget_late_acknowledgment();
             self.writer.record_missing_quorum(context.now);
+            self.lanes.restart_timers(context.now);
         }
         let (min_forward_bytes, min_lane_bytes) =
             compute_min_windows(&context.cluster, self.ingress.compute_receipt_rate(context));

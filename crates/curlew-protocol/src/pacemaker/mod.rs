@@ -19,8 +19,8 @@ use crate::dissemination::Links;
 use crate::message::Message;
 use crate::outbox::Effect;
 use crate::tuning::{
-    COMPLAINT_INTERVAL, DECISION_TIMEOUT, FIRST_PROGRESS_TIMEOUT, FRESHNESS_TIMEOUT,
-    HEARTBEAT_INTERVAL, PROGRESS_TIMEOUT, SILENCE_TIMEOUT,
+    COMPLAINT_INTERVAL, FIRST_PROGRESS_TIMEOUT, FRESHNESS_TIMEOUT, HEARTBEAT_INTERVAL, LAG_TIMEOUT,
+    PROGRESS_TIMEOUT, SILENCE_TIMEOUT,
 };
 
 /// What the other components have observed of the proposer.
@@ -218,7 +218,7 @@ impl Pacemaker {
             Some("the proposer's clock is ahead")
         } else if has_expired(self.progress_at, progress_timeout) {
             Some("no fresh certificate has arrived")
-        } else if observations.has_overdue_request && has_expired(None, DECISION_TIMEOUT) {
+        } else if observations.has_overdue_request && has_expired(None, LAG_TIMEOUT) {
             Some("a request is overdue")
         } else if observations.is_forwarding_ignored {
             Some("the proposer ignores most forwards")

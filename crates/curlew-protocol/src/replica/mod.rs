@@ -293,7 +293,13 @@ impl Replica {
         (self.mempool).poll(&mut self.context, &self.safety, links, has_quorum);
 
         let has_overdue_request = |replica: &Self| {
-            (replica.mempool).has_overdue_request(&replica.context, &replica.safety)
+            let newest = replica.dissemination.proposals.get_newest();
+            let proposed_height = newest.map(|stored| stored.signed.header.height);
+            (replica.mempool).has_overdue_request(
+                &replica.context,
+                &replica.safety,
+                proposed_height,
+            )
         };
         if has_overdue_request(self) || !self.pacemaker.is_progressing(&self.context) {
             self.verify_newest_certificate();

@@ -17,7 +17,7 @@ use crate::tuning::RETRY_TIMEOUT;
 pub(super) const MAX_LANE_BYTES: usize = 4 << 20;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Stage {
+pub(crate) enum Stage {
     Unproposed,
     /// The chain's table at this height holds the batch.
     Proposed(Height),
@@ -298,14 +298,13 @@ impl Lane {
         self.next_lookup_at = Duration::ZERO;
     }
 
-    /// Settles the first batches whose requests all `is_settled`, although no proposal was seen to name
-    /// them. Without a quorum's reports only this node's own are looked up, or an owner could cause any
-    /// number of lookups.
+    /// Finds the stages of the first batches that no proposal was seen to name. Without a quorum's reports
+    /// only this node's own are looked up, or an owner could cause any number of lookups.
     pub fn look_up_requests(
         &mut self,
         context: &Context,
         store: &BatchStore,
-        is_settled: impl Fn(&Request) -> bool,
+        find_stage: impl Fn(&[Request]) -> Stage,
     ) {
         if context.now < self.next_lookup_at {
             return;
@@ -317,13 +316,18 @@ impl Lane {
             if entry.reported_at.is_none() && entry.header.owner != context.node {
                 return;
             }
-            if !(store.get_batch(&entry.header.batch_id))
-                .is_ok_and(|batch| batch.get_requests().iter().all(&is_settled))
+            match (store.get_batch(&entry.header.batch_id))
+                .map(|batch| find_stage(batch.get_requests()))
             {
-                self.next_lookup_at = context.now + RETRY_TIMEOUT / 2;
-                return;
+                Ok(stage @ Stage::Proposed(_)) if entry.reported_at.is_some() => {
+                    entry.stage = stage
+                }
+                Ok(Stage::Settled) => entry.stage = Stage::Settled,
+                _ => {
+                    self.next_lookup_at = context.now + RETRY_TIMEOUT / 2;
+                    return;
+                }
             }
-            entry.stage = Stage::Settled;
         }
     }
 }

@@ -15,7 +15,8 @@ use std::time::Duration;
 use curlew_types::{Cluster, Height, NodeIndex, NodeSet, Request};
 use foldhash::HashSet;
 
-use self::lane::{Entry, Lane, Stage};
+pub(super) use self::lane::Stage;
+use self::lane::{Entry, Lane};
 use self::repair::Repair;
 use self::reporter::Reporter;
 use self::scheduler::Scheduler;
@@ -28,7 +29,8 @@ use crate::interface::Action;
 use crate::message::{BatchBody, BatchId, LaneFetch, LaneHeader, LaneReport, Message};
 use crate::misbehavior::{Misbehavior, check_format};
 use crate::tuning::{
-    DECISION_TIMEOUT, EFFICIENT_BATCH_BYTES, LAG_TIMEOUT, OVERDUE_TIMEOUT, REQUEST_LIFETIME,
+    DECISION_TIMEOUT, EFFICIENT_BATCH_BYTES, LAG_TIMEOUT, MAX_PROPOSAL_COST, OVERDUE_TIMEOUT,
+    REQUEST_LIFETIME, RETRY_TIMEOUT,
 };
 
 pub(crate) struct Lanes {
@@ -39,7 +41,10 @@ pub(crate) struct Lanes {
     scheduler: Scheduler,
     /// The lanes that may have a batch for [`Self::take_reported`].
     proposable: NodeSet,
-    term_entered_at: Duration,
+    /// No timer has started before this: the entry into the term, or the last time without a quorum.
+    restarted_at: Duration,
+    /// When the chain last took a proposal that was at least half full.
+    full_proposal_at: Duration,
     /// The lowest height whose certificate would settle a batch.
     awaited_height: Option<Height>,
     reporter: Reporter,
@@ -54,7 +59,8 @@ impl Lanes {
             forks: BTreeMap::new(),
             scheduler: Scheduler::new(cluster),
             proposable: NodeSet::default(),
-            term_entered_at: Duration::ZERO,
+            restarted_at: Duration::ZERO,
+            full_proposal_at: Duration::ZERO,
             awaited_height: None,
             reporter: Reporter::default(),
             repair: Repair::new(cluster),
@@ -77,12 +83,15 @@ impl Lanes {
     /// Returns whether the proposer has left a reported batch undecided for too long, as of `time`.
     /// Another node's lane gets longer, since only this node may have seen a quorum for it. So does the
     /// own one while it `is_delayed`, since the proposer may then be that far behind the quorum.
+    /// A batch needs a round trip from its proposal to its decision. So it is overdue that much earlier if
+    /// a node that `has_built_proposals` finds it in none, although they have had room.
     pub fn has_overdue_batch(
         &self,
         context: &Context,
         throttle: &Throttle,
         time: Duration,
         is_delayed: bool,
+        has_built_proposals: bool,
     ) -> bool {
         (0..).zip(&self.lanes).any(|(owner, lane)| {
             // The other nodes may hold this lane back too, so that the proposer lacks their reports.
@@ -93,11 +102,21 @@ impl Lanes {
                 true => DECISION_TIMEOUT,
                 false => OVERDUE_TIMEOUT,
             };
-            (lane.iter_unsettled().next())
-                .and_then(|entry| entry.reported_at)
-                .is_some_and(|reported_at| {
-                    time >= reported_at.max(self.term_entered_at) + context.scale_timeout(timeout)
+            let has_expired = |entry: &Entry, restarted_at: Duration, timeout| {
+                (entry.reported_at).is_some_and(|reported_at| {
+                    time >= reported_at.max(restarted_at) + context.scale_timeout(timeout)
                 })
+            };
+            lane.iter_unsettled().next().is_some_and(|entry| {
+                has_expired(entry, self.restarted_at, timeout)
+                    || (has_built_proposals
+                        && entry.stage == Stage::Unproposed
+                        && has_expired(
+                            entry,
+                            self.restarted_at.max(self.full_proposal_at),
+                            timeout - RETRY_TIMEOUT,
+                        ))
+            })
         })
     }
 
@@ -169,8 +188,12 @@ impl Lanes {
         self.reporter.repeat_report();
     }
 
+    pub fn restart_timers(&mut self, now: Duration) {
+        self.restarted_at = now;
+    }
+
     pub fn enter_term(&mut self, context: &Context) {
-        self.term_entered_at = context.now;
+        self.restart_timers(context.now);
         self.proposable = context.cluster.get_all_nodes();
         self.reporter.repeat_report();
     }
@@ -396,7 +419,10 @@ impl Lanes {
     }
 
     /// Records that the chain's new tip, at `height`, holds `batches`.
-    pub fn record_proposal(&mut self, batches: &[Batch], height: Height) {
+    pub fn record_proposal(&mut self, batches: &[Batch], height: Height, now: Duration) {
+        if 2 * batches.iter().map(Batch::compute_cost).sum::<usize>() >= MAX_PROPOSAL_COST {
+            self.full_proposal_at = now;
+        }
         let ids: HashSet<_> = batches.iter().map(Batch::get_id).collect();
         self.update_stages(|entry| match entry.stage {
             Stage::Unproposed if ids.contains(&entry.header.batch_id) => Stage::Proposed(height),
@@ -425,14 +451,14 @@ impl Lanes {
         self.scheduler.record_decision(byte_count, now);
     }
 
-    /// `is_settled` says that the proposer does not owe a request. `bytes_per_second` is the cluster's load.
+    /// `find_stage` looks up a batch's requests. `bytes_per_second` is the cluster's load.
     pub fn poll(
         &mut self,
         context: &mut Context,
         store: &mut BatchStore,
         links: &Links,
         bytes_per_second: usize,
-        is_settled: impl Fn(&Request) -> bool,
+        find_stage: impl Fn(&[Request]) -> Stage,
     ) {
         let has_quorum = links.has_quorum();
         for (owner, lane) in (0..).zip(&mut self.lanes) {
@@ -446,7 +472,7 @@ impl Lanes {
                     false => lane.remove_entries(store),
                 }
             }
-            lane.look_up_requests(context, store, &is_settled);
+            lane.look_up_requests(context, store, &find_stage);
         }
         self.scheduler.poll(context, &self.lanes, bytes_per_second);
         if self.lags_by(context, LAG_TIMEOUT) {

@@ -13,7 +13,7 @@ use crate::dissemination::Links;
 use crate::interface::Action;
 use crate::message::{LaneFetch, LaneHeader, MAX_LANE_LENGTH, Message};
 use crate::tuning::{
-    LAG_TIMEOUT, OVERDUE_TIMEOUT, POLL_INTERVAL, REPAIR_TIMEOUT, RETENTION_TIMEOUT, RETRY_TIMEOUT,
+    OVERDUE_TIMEOUT, POLL_INTERVAL, REPAIR_TIMEOUT, RETENTION_TIMEOUT, RETRY_TIMEOUT,
 };
 
 /// Upper bound on the headers of one message.
@@ -268,7 +268,7 @@ impl Repair {
                 && context.now >= repair.next_header_at
                 && let Some(entry) = lane.iter_unsettled().next()
                 && entry.stage == Stage::Unproposed
-                && (entry.reported_at).is_some_and(|time| context.has_expired(time, LAG_TIMEOUT))
+                && (entry.reported_at).is_some_and(|time| context.has_expired(time, RETRY_TIMEOUT))
             {
                 repair.next_header_at = context.now + context.scale_timeout(OVERDUE_TIMEOUT / 2);
                 headers.push(entry.header.clone());

@@ -13,10 +13,13 @@ use crate::mempool::window::Window;
 use crate::mempool::{Batch, BatchStore};
 use crate::message::{BatchBody, BatchId, LaneHeader, MAX_LANE_LENGTH, Message};
 use crate::tuning::{
-    DECISION_TIMEOUT, DELTA, HOLD_INTERVAL, LAG_TIMEOUT, MAX_BATCH_BYTES, RETENTION_TIMEOUT,
-    RETRY_TIMEOUT, get_batch_interval,
+    DECISION_TIMEOUT, DELTA, EFFICIENT_BATCH_BYTES, HOLD_INTERVAL, LAG_TIMEOUT, MAX_BATCH_BYTES,
+    RETENTION_TIMEOUT, RETRY_TIMEOUT, get_batch_interval,
 };
 
+/// The first batch of an idle lane goes to all nodes directly up to this size. It starts the timers
+/// against a censor, and faulty forwarders must not delay that.
+const MAX_DIRECT_BYTES: usize = 4 << 10;
 /// Exceeds the positions that an earlier process may have signed above those that this one has seen.
 const RESTART_POSITION_GAP: u64 = 1 << 20;
 
@@ -40,7 +43,7 @@ pub(in crate::mempool) struct LaneWriter {
     pub window: Window,
     /// A delay before this time was caused by a missing quorum.
     quorum_lacked_at: Duration,
-    /// When a quorum last took over `DECISION_TIMEOUT` to report, or a request waited that long for room.
+    /// When a quorum's reports were last late, a request found no room, or a link was full.
     delayed_at: Option<Duration>,
     next_header_at: Duration,
     /// For each region, the node that has asked to be its forwarder, and when.
@@ -154,10 +157,8 @@ impl LaneWriter {
             own.is_acknowledged = lane.is_settled(own.position)
                 || (lane.get_entry(own.position)).is_some_and(|entry| entry.reported_at.is_some());
             let started_at = own.written_at.max(self.quorum_lacked_at);
-            if context.has_expired(started_at, DECISION_TIMEOUT) {
-                self.delayed_at = Some(context.now);
-            }
             if context.has_expired(started_at, DECISION_TIMEOUT + RETRY_TIMEOUT) {
+                self.delayed_at = Some(context.now);
                 self.window.record_late_acknowledgment(context.now);
             }
             if !own.is_acknowledged {
@@ -223,10 +224,20 @@ impl LaneWriter {
             context.counters.announced_request_count += requests.len() as u64;
             let (batch, position) = (Batch::seal(requests), self.last_position.saturating_add(1));
             let header = sign_header(context, position, self.get_base(), batch.get_id());
-            let forwarders = (0..context.cluster.get_region_count())
+            let mut direct = context.get_region_peers();
+            let mut forwarders: NodeSet = (0..context.cluster.get_region_count())
                 .filter_map(|region| self.choose_forwarder(context, region, peers))
                 .collect();
-            for (to, is_for_region) in [(forwarders, true), (context.get_region_peers(), false)] {
+            let byte_count = batch.get_body().get_byte_count();
+            if byte_count <= MAX_DIRECT_BYTES
+                && self.unsettled.is_empty()
+                && !self.is_delayed(context)
+            {
+                (direct, forwarders) = (peers, NodeSet::default());
+            } else if byte_count <= EFFICIENT_BATCH_BYTES {
+                direct |= (peers - forwarders) & context.get_proposer().into_iter().collect();
+            }
+            for (to, is_for_region) in [(forwarders, true), (direct, false)] {
                 let message = Message::LaneBatch {
                     header: header.clone(),
                     body: batch.get_body().clone(),
@@ -285,6 +296,9 @@ impl LaneWriter {
     /// Sends a header to the nodes that have not reported a late batch, so that they fetch it or report
     /// again. An idle lane ends with a header whose base lets every node drop its batches.
     pub fn poll(&mut self, context: &mut Context, lanes: &mut Lanes, store: &mut BatchStore) {
+        if !context.backlogged_peers.is_empty() {
+            self.delayed_at = Some(context.now);
+        }
         if self.last_position == 0 {
             return;
         }

@@ -8,7 +8,7 @@ import random
 import shutil
 import socket
 import tomllib
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from contextlib import chdir, closing
 from pathlib import Path
 from typing import Any
@@ -80,7 +80,7 @@ class Relay:
             self._process = await start_curlew(
                 *("edge", "--config", self._config_path, "--data-directory", data_directory),
                 *("--listen", f"127.0.0.1:{self.http_port}", "--grpc-listen", self.grpc_address),
-                *options,
+                *("--name", self.name, *options),
                 stderr=log,
             )
         assert self._process.stdout
@@ -152,8 +152,9 @@ class Deployment:
         node, config = self.cluster.nodes[index], AuditConfig.load(self.config_path)
         return Connection(node.api_address, node.identity_key, config.credential_file)
 
-    def sign_request(self, updates: Iterable[Update]) -> Request:
-        return AuditConfig.load(self.config_path).operator_key.sign_request(self.cluster, updates)
+    def sign_request(self, updates: Iterable[Update], **fields: Any) -> Request:
+        key = AuditConfig.load(self.config_path).operator_key
+        return key.sign_request(self.cluster, updates, **fields)
 
     async def deliver_request(self, request: Request) -> list[Outcome]:
         """Submits `request` to one node after another, and verifies its receipt."""
@@ -185,7 +186,13 @@ class Deployment:
         )
         return path, output["fingerprint"]
 
-    async def change_epoch(self, revoked_credential: str, *, collects_tombstones: bool) -> None:
+    async def change_epoch(
+        self,
+        revoked_credential: str,
+        *,
+        collects_tombstones: bool,
+        edit_plan: Callable[[dict[str, Any]], None] = lambda _: None,
+    ) -> None:
         """Also revokes the testnet's restricted operator."""
         plan, epoch = tomllib.loads(self.cluster_path.read_text()), self.cluster.epoch + 1
         plan |= {
@@ -200,6 +207,7 @@ class Deployment:
             plan["minimum_request_epoch"] = epoch
         for node in plan["nodes"]:
             node.pop("boot_nonce", None)
+        edit_plan(plan)
         path = self.directory / f"epoch-{epoch}.toml"
         path.write_text(tomli_w.dumps(plan))
 

@@ -6,8 +6,10 @@
 mod calls;
 mod cluster;
 mod errors;
+mod origins;
 mod reads;
 mod receipts;
+mod relays;
 mod runtime;
 mod session;
 mod table;

@@ -172,6 +172,12 @@ impl Forwarder {
             && self.small.get_byte_count() >= MIN_SAMPLE_BYTES
     }
 
+    /// The backlog of an outage is no fault of the proposer.
+    pub fn record_missing_quorum(&mut self, now: Duration) {
+        self.window.forget_late_acknowledgment();
+        self.term_hold.restart(now);
+    }
+
     /// Returns the requests that the former proposer has not proposed.
     pub fn enter_term(&mut self, now: Duration) -> Vec<Request> {
         (self.small, self.bypassed) =

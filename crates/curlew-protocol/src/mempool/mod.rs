@@ -346,7 +346,7 @@ impl Mempool {
             self.forwarder.is_mostly_bypassed(context.now) && !self.writer.is_delayed(context);
         self.bypassed_since = is_bypassed.then(|| self.bypassed_since.unwrap_or(context.now));
         if !has_quorum {
-            self.forwarder.window.forget_late_acknowledgment();
+            self.forwarder.record_missing_quorum(context.now);
             self.writer.record_missing_quorum(context.now);
             self.lanes.restart_timers(context.now);
         }

@@ -80,7 +80,7 @@ impl Lanes {
         self.scheduler.lags_by(context, timeout)
     }
 
-    /// Returns whether the proposer has left a reported batch undecided for too long, as of `time`.
+    /// Returns whether the proposer has left a reported batch undecided for too long; in other lanes, as of `time`.
     /// Another node's lane gets longer, since only this node may have seen a quorum for it. So does the
     /// own one while it `is_delayed`, since the proposer may then be that far behind the quorum.
     /// A batch needs a round trip from its proposal to its decision. So it is overdue that much earlier if
@@ -101,6 +101,12 @@ impl Lanes {
             let timeout = match owner == context.node && !is_delayed {
                 true => DECISION_TIMEOUT,
                 false => OVERDUE_TIMEOUT,
+            };
+            // A proposer must not be able to silence an owner by keeping it behind.
+            let time = if owner == context.node {
+                context.now
+            } else {
+                time
             };
             let has_expired = |entry: &Entry, restarted_at: Duration, timeout| {
                 (entry.reported_at).is_some_and(|reported_at| {

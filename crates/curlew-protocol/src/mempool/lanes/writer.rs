@@ -17,8 +17,8 @@ use crate::tuning::{
     RETENTION_TIMEOUT, RETRY_TIMEOUT, get_batch_interval,
 };
 
-/// The first batch of an idle lane goes to all nodes directly up to this size. It starts the timers
-/// against a censor, and faulty forwarders must not delay that.
+/// A lane's first unsettled bytes go to all nodes directly. They start the timers against a censor,
+/// and faulty forwarders must not delay that.
 const MAX_DIRECT_BYTES: usize = 4 << 10;
 /// Exceeds the positions that an earlier process may have signed above those that this one has seen.
 const RESTART_POSITION_GAP: u64 = 1 << 20;
@@ -229,10 +229,8 @@ impl LaneWriter {
                 .filter_map(|region| self.choose_forwarder(context, region, peers))
                 .collect();
             let byte_count = batch.get_body().get_byte_count();
-            if byte_count <= MAX_DIRECT_BYTES
-                && self.unsettled.is_empty()
-                && !self.is_delayed(context)
-            {
+            let unsettled_bytes = lanes.get_lane(context.node).count_unsettled_bytes(..);
+            if unsettled_bytes + byte_count <= MAX_DIRECT_BYTES && !self.is_delayed(context) {
                 (direct, forwarders) = (peers, NodeSet::default());
             } else if byte_count <= EFFICIENT_BATCH_BYTES {
                 direct |= (peers - forwarders) & context.get_proposer().into_iter().collect();

@@ -373,8 +373,8 @@ fn read_filters_of_concatenated_and_resaved_exports() {
     let last_prefixes = ["10.0.0.0/8", "2001:db8::/32"].map(|text| text.parse().unwrap());
     let text = format!(
         "{}\n10.0.0.0/8,192.0.2.1,0\n{}\n11.0.0.0/8,192.0.2.1,0\n",
-        filters[0].format_csv_header(Some(last_prefixes[0])),
-        filters[1].format_csv_header(Some(last_prefixes[1]))
+        filters[0].format_csv_header(false, Some(last_prefixes[0])),
+        filters[1].format_csv_header(false, Some(last_prefixes[1]))
     );
     let quoted = String::from_iter(
         text.lines()
@@ -491,4 +491,37 @@ fn read_export_with_appended_comment_column() {
 fn ignore_no_metric_that_is_appended_to_export() {
     let text = "prefix,next_hop,last_prefix: 1.0.0.0/8,metric\n1.0.0.0/8,192.0.2.1,50\n";
     assert_error(text, &["line 2", "field 3"]);
+}
+
+#[test]
+fn split_rows_by_origin_and_move_none_into_default() {
+    let split_origins = |text: &str, target| {
+        let files = read_contents(text, None)
+            .unwrap()
+            .split_origins(target)
+            .ok()?;
+        let format_file = |(name, file): (Option<String>, RouteFile)| {
+            format!("{}: {}", name.unwrap(), format_routes(&file).join(", "))
+        };
+        Some(Vec::from_iter(files.into_iter().map(format_file)).join("; "))
+    };
+    let east = "prefix,next_hop,origin\n10.0.0.0/8,192.0.2.1,east\n";
+    let both = format!("{east}10.0.0.0/8,192.0.2.2,default\n");
+    for (text, target, expected) in [
+        (
+            &both[..],
+            None,
+            Some("east: 10.0.0.0/8 192.0.2.1 0; default: 10.0.0.0/8 192.0.2.2 0"),
+        ),
+        (
+            &both,
+            Some("default"),
+            Some("default: 10.0.0.0/8 192.0.2.2 0"),
+        ),
+        (&both, Some("west"), None),
+        (east, Some("west"), Some("west: 10.0.0.0/8 192.0.2.1 0")),
+        (east, Some("default"), None),
+    ] {
+        assert_eq!(split_origins(text, target).as_deref(), expected);
+    }
 }

@@ -7,9 +7,10 @@ use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
-use curlew_types::{Evidence, NodeIndex};
+use curlew_types::{Evidence, NodeIndex, ReaderProfile, Selected, SelectedTable};
 use serde_json::{Value, json};
 
+use super::origins::add_origin_fields;
 use super::readiness::{check_reads, check_writes};
 use crate::TableUsage;
 use crate::api::build_node_status;
@@ -42,7 +43,7 @@ pub(super) async fn report_status(State(shared): State<Arc<Shared>>) -> Json<Val
         let reason = voters.get_reasons()[usize::from(index)];
         json!({ "node": index, "name": info.name, "region": info.region, "state": get_voter_state_name(reason), "non_voting_reason": get_reason_name(reason), "link": link, "round_trip_ms": round_trip_ms })
     });
-    Json(json!({
+    let fields = json!({
         "node": status.node,
         "version": status.version,
         "state": get_own_state_name(status.state()),
@@ -73,7 +74,8 @@ pub(super) async fn report_status(State(shared): State<Arc<Shared>>) -> Json<Val
         "nodes": nodes.collect::<Vec<_>>(),
         "commit_latency_ms": shared.metrics.commit_latency.list_samples_ms(),
         "view_latency_ms": shared.metrics.view_latency.list_samples_ms(),
-    }))
+    });
+    Json(add_origin_fields(&shared, fields))
 }
 
 /// Returns the longest match without a proof: the caller trusts this node.
@@ -93,13 +95,24 @@ pub(super) async fn look_up_address(
             "the node serves no view yet".to_owned(),
         )
     })?;
-    let found = view
-        .get_table()
-        .find_longest_match(address)
-        .and_then(|(prefix, entry)| Some((prefix, entry.operator_id, entry.route?)));
+    let file = shared.cluster.get_file();
+    let reader = ReaderProfile {
+        region: Some(file.regions[file.nodes[usize::from(shared.node)].region].clone()),
+        ..ReaderProfile::default()
+    };
+    let found = SelectedTable::from_view(&view, &shared.cluster, &reader)
+        .find_selected_match(address)
+        .and_then(
+            |(
+                prefix,
+                Selected {
+                    origin_id, entry, ..
+                },
+            )| { Some((prefix, origin_id, entry.operator_id, entry.route?)) },
+        );
     let (code, Json(mut fields)) = match found {
-        Some((prefix, operator_id, route)) => {
-            let fields = json!({
+        Some((prefix, origin_id, operator_id, route)) => {
+            let mut fields = json!({
                 "prefix": prefix,
                 "next_hops": route.get_next_hops(),
                 "weights": route.get_weights(),
@@ -107,6 +120,9 @@ pub(super) async fn look_up_address(
                 "metric": route.get_metric(),
                 "operator_id": operator_id,
             });
+            if !file.origins.is_empty() {
+                fields["origin"] = json!(shared.cluster.format_origin(origin_id));
+            }
             (StatusCode::OK, Json(fields))
         }
         None => build_error(

@@ -22,6 +22,11 @@ fn forge_batch(context: &Context, batch: &BatchBody) -> BatchBody {
     BatchBody::encode(&requests)
 }
 
+fn forge_term_vote(context: &Context, vote: &mut TermVote) {
+    let config = &context.config;
+    vote.share = TermVote::sign(&config.cluster, vote.term + 1, vote.node, &*config.signer).share;
+}
+
 impl Attack for BadSignature {
     fn send_message(&mut self, context: &mut Context, to: NodeSet, mut message: Message) {
         let sign_other_header = |context: &Context, header| {
@@ -39,14 +44,10 @@ impl Attack for BadSignature {
             Message::Partial(certificate) | Message::Certificate(certificate) => {
                 certificate.signature = sign_other_header(context, certificate.header);
             }
-            Message::TermVote(vote) => {
-                vote.share = TermVote::sign(
-                    &context.config.cluster,
-                    vote.term + 1,
-                    vote.node,
-                    &*context.config.signer,
-                )
-                .share;
+            Message::TermVote(vote) => forge_term_vote(context, vote),
+            // Otherwise a heartbeat could deliver the valid share first.
+            Message::Heartbeat(heartbeat) if !heartbeat.term_votes.is_empty() => {
+                (heartbeat.term_votes.iter_mut()).for_each(|vote| forge_term_vote(context, vote))
             }
             Message::Forward(batch) => *batch = forge_batch(context, batch),
             Message::Batches(batches) => batches

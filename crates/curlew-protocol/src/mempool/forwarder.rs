@@ -13,7 +13,9 @@ use super::window::{RecentSum, Window};
 use crate::context::Context;
 use crate::hold_timer::HoldTimer;
 use crate::message::{BatchBody, Message};
-use crate::tuning::{DECISION_TIMEOUT, EFFICIENT_BATCH_BYTES, HOLD_INTERVAL, get_forward_interval};
+use crate::tuning::{
+    DECISION_TIMEOUT, EFFICIENT_BATCH_BYTES, HOLD_INTERVAL, REPAIR_TIMEOUT, get_forward_interval,
+};
 
 /// About ten requests. Fewer say nothing about the proposer.
 const MIN_SAMPLE_BYTES: usize = 1 << 10;
@@ -32,6 +34,8 @@ pub(super) struct Forwarder {
     unproposed_bytes: usize,
     proposed: VecDeque<Forward>,
     pub window: Window,
+    /// A moving average of the time from a forward to its proposal.
+    delay: Duration,
     /// The small requests of this term, and those of them that have taken the lane.
     small: RecentSum,
     bypassed: RecentSum,
@@ -49,6 +53,7 @@ impl Forwarder {
             unproposed_bytes: 0,
             proposed: VecDeque::new(),
             window: Window::new(DECISION_TIMEOUT, min_window_bytes),
+            delay: Duration::ZERO,
             small: RecentSum::new(HOLD_INTERVAL),
             bypassed: RecentSum::new(HOLD_INTERVAL),
             term_hold: HoldTimer::default(),
@@ -65,18 +70,14 @@ impl Forwarder {
         (!self.queued.is_empty()).then_some(self.next_forward_at)
     }
 
-    /// Returns the requests that must take the lane instead. `is_progressing` says that the term has certificates.
-    pub fn forward_requests(
-        &mut self,
-        context: &mut Context,
-        is_progressing: bool,
-    ) -> Vec<Request> {
+    /// Returns the requests that must take the lane instead. Without `may_forward`, that is all of them.
+    pub fn forward_requests(&mut self, context: &mut Context, may_forward: bool) -> Vec<Request> {
         if self.get_deadline().is_none_or(|time| context.now < time) {
             return Vec::new();
         }
         self.next_forward_at = context.now + get_forward_interval(&context.cluster);
         let mut requests = std::mem::take(&mut self.queued);
-        if let Some(proposer) = context.get_proposer().filter(|_| is_progressing) {
+        if let Some(proposer) = context.get_proposer().filter(|_| may_forward) {
             let (mut small_bytes, previous_bytes) = (0, self.unproposed_bytes);
             let forwarded = requests.extract_if(.., |request| {
                 let byte_count = BatchBody::measure_request(request);
@@ -106,6 +107,7 @@ impl Forwarder {
 
     fn acknowledge_forward(&mut self, forward: Forward, now: Duration) {
         (self.window).record_acknowledgment(forward.batch.get_body().get_byte_count(), now);
+        self.delay = (self.delay * 7 + (now - forward.sent_at)) / 8;
         self.proposed.push_back(forward);
     }
 
@@ -118,16 +120,19 @@ impl Forwarder {
         }
     }
 
-    /// Returns the requests that `tip_table` lacks after `proposal_timeout`, and those that are
-    /// undecided after `DECISION_TIMEOUT`: a proposal that no other node gets is no progress.
+    /// Returns the requests that `tip_table` lacks for 0.5 Δ longer than `min_delay`, or up to Δ if
+    /// proposals have been slow. Also those that are undecided after `DECISION_TIMEOUT`:
+    /// a proposal that no other node gets is no progress.
     pub fn take_late_requests(
         &mut self,
         context: &Context,
         tracker: &RequestTracker<()>,
         tip_table: &Table,
-        proposal_timeout: Duration,
+        min_delay: Duration,
     ) -> Vec<Request> {
         let (mut late, now) = (Vec::new(), context.now);
+        let margin = context.scale_timeout(REPAIR_TIMEOUT);
+        let proposal_timeout = self.delay.clamp(min_delay, min_delay + margin) + margin;
         while let Some(forward) =
             self.pop_unproposed_if(|forward| now >= forward.sent_at + proposal_timeout)
         {
@@ -136,6 +141,7 @@ impl Forwarder {
                 tracker.is_unproposed(request) && !request.is_dominated_by(tip_table)
             };
             if forward.batch.get_requests().iter().any(is_missing) {
+                self.delay = proposal_timeout;
                 late.push(forward);
             } else {
                 self.acknowledge_forward(forward, now);

@@ -47,8 +47,8 @@ use crate::context::Context;
 use crate::dissemination::Links;
 use crate::recent_ids::RecentIds;
 use crate::tuning::{
-    DECISION_TIMEOUT, DELTA, EFFICIENT_BATCH_BYTES, LAG_TIMEOUT, OVERDUE_TIMEOUT,
-    PEAK_BYTES_PER_SECOND, REQUEST_LIFETIME, RETRY_TIMEOUT, VERIFICATION_INTERVAL, get_min_tick,
+    DECISION_TIMEOUT, EFFICIENT_BATCH_BYTES, LAG_TIMEOUT, OVERDUE_TIMEOUT, PEAK_BYTES_PER_SECOND,
+    REQUEST_LIFETIME, RETRY_TIMEOUT, VERIFICATION_INTERVAL, get_min_tick,
 };
 
 /// A request that was proposed before these is found in the table instead.
@@ -333,11 +333,9 @@ impl Mempool {
         has_quorum: bool,
     ) {
         if let Some(proposer) = context.get_proposer() {
-            let timeout = links.estimate_round_trip(proposer)
-                + get_min_tick(&context.cluster)
-                + context.scale_timeout(DELTA);
+            let delay = links.estimate_round_trip(proposer) + get_min_tick(&context.cluster);
             let (tracker, table) = (&self.ingress.tracker, chain.get_tip_table());
-            let late = (self.forwarder).take_late_requests(context, tracker, table, timeout);
+            let late = (self.forwarder).take_late_requests(context, tracker, table, delay);
             self.writer.add_late_requests(late);
         }
         let expired = self.writer.take_expired_requests(context);
@@ -381,7 +379,9 @@ impl Mempool {
         links: &Links,
         is_progressing: bool,
     ) {
-        let requests = self.forwarder.forward_requests(context, is_progressing);
+        // Under overload, forwards would only add to what a term needs for its first certificate.
+        let may_forward = is_progressing || !self.writer.is_delayed(context);
+        let requests = self.forwarder.forward_requests(context, may_forward);
         self.writer.add_requests(requests, context.now);
         self.writer.write_batches(
             context,

@@ -140,8 +140,13 @@ fn replace_proposer_that_censors_one_request() -> Result<()> {
             .try_for_each(|node| simulator.mark_faulty(node))?;
         let request = simulator.sign_updates(&[build_update(1, 1, Some(1))])?;
         // The proposer and its accomplices ignore the request, so every honest node must complain.
+        // An accomplice may be the successor, so they stop at the election.
+        let mut censors = faulty;
         simulator.set_message_filter(move |_, to, message| {
-            let is_ignored = (is_about_requests(message) && faulty.contains(to))
+            if matches!(message, Message::TermVote(_)) {
+                censors = NodeSet::from_node(proposer);
+            }
+            let is_ignored = (is_about_requests(message) && censors.contains(to))
                 || (matches!(message, Message::Nack(_)) && to == proposer);
             (!is_ignored).then_some(Duration::ZERO)
         });

@@ -71,13 +71,23 @@ impl Forwarder {
     }
 
     /// Returns the requests that must take the lane instead. Without `may_forward`, that is all of them.
-    pub fn forward_requests(&mut self, context: &mut Context, may_forward: bool) -> Vec<Request> {
+    pub fn forward_requests(
+        &mut self,
+        context: &mut Context,
+        tracker: &RequestTracker<()>,
+        may_forward: bool,
+    ) -> Vec<Request> {
         if self.get_deadline().is_none_or(|time| context.now < time) {
             return Vec::new();
         }
         self.next_forward_at = context.now + get_forward_interval(&context.cluster);
+        self.queued.retain(|request| tracker.contains(request));
+        // Before an epoch's first term the links are still coming up, so a lane would need repairs.
+        let Some(proposer) = context.get_proposer() else {
+            return Vec::new();
+        };
         let mut requests = std::mem::take(&mut self.queued);
-        if let Some(proposer) = context.get_proposer().filter(|_| may_forward) {
+        if may_forward {
             let (mut small_bytes, previous_bytes) = (0, self.unproposed_bytes);
             let forwarded = requests.extract_if(.., |request| {
                 let byte_count = BatchBody::measure_request(request);

@@ -381,7 +381,9 @@ impl Mempool {
     ) {
         // Under overload, forwards would only add to what a term needs for its first certificate.
         let may_forward = is_progressing || !self.writer.is_delayed(context);
-        let requests = self.forwarder.forward_requests(context, may_forward);
+        let requests = self
+            .forwarder
+            .forward_requests(context, &self.ingress.tracker, may_forward);
         self.writer.add_requests(requests, context.now);
         self.writer.write_batches(
             context,

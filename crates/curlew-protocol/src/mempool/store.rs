@@ -41,6 +41,8 @@ struct Entry {
     charged_peer: Option<NodeIndex>,
     /// The number of positions in lanes that hold the batch. The entry stays while there is one.
     pin_count: usize,
+    /// Its lane has dropped the batch before any proposal named it.
+    is_retention_renewed: bool,
     /// A quorum has reported holding the batch.
     is_replicated: bool,
     used_at: Duration,
@@ -118,13 +120,16 @@ impl BatchStore {
         self.pinned_bytes += entry.get_memory_bytes() * usize::from(entry.pin_count == 1);
     }
 
-    /// Drops a body that nothing else needs, so that a flooded lane evicts no other batch.
+    /// Drops an unverified body that nothing else needs, so that a flooded lane evicts no other batch. A
+    /// verified one stays for `RETENTION_TIMEOUT`: this node has reported it, so a proposal may yet name it.
     pub(super) fn unpin_body(&mut self, id: &BatchId) {
         let entry = self.entries.get_mut(id).expect("a pinned entry stays");
         entry.pin_count -= 1;
         if entry.pin_count == 0 {
             self.pinned_bytes -= entry.get_memory_bytes();
-            if let Some(body) =
+            if matches!(entry.state, State::Verified(_)) {
+                entry.is_retention_renewed = !entry.is_named;
+            } else if let Some(body) =
                 (entry.body).take_if(|_| !entry.is_named && entry.charged_peer.is_none())
             {
                 self.byte_count -= body.get_byte_count();
@@ -300,7 +305,7 @@ impl BatchStore {
                 .entries
                 .remove(&id)
                 .expect("only this loop removes entries");
-            if entry.pin_count > 0 {
+            if entry.pin_count > 0 || std::mem::take(&mut entry.is_retention_renewed) {
                 self.expiry_queue.push_back((context.now, id));
                 self.entries.insert(id, entry);
             } else if entry.used_at > used_at + DELTA {

@@ -276,6 +276,8 @@ impl Repair {
             }
         }
         if !headers.is_empty() {
+            // A faulty proposer would hide a fork, and its successor would name batches that no voter holds.
+            to |= NodeSet::from_iter(context.get_other_nodes().iter().choose(&mut context.rng));
             let to = (to & context.get_other_nodes()) - context.backlogged_peers;
             context.outbox.multicast(to, Message::LaneHeaders(headers));
         }

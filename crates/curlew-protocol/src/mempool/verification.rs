@@ -263,8 +263,9 @@ impl VerificationJob {
     ) -> Result<bool, Misbehavior> {
         let has_boot_request =
             (requests.clone()).any(|request| request.get_node_record().is_some());
+        // A faulty owner can put the proposer's batch into its lane, which must not make that batch invalid.
         check_format(
-            !has_boot_request || matches!(origin, Origin::Proposed | Origin::Nacked(_)),
+            !has_boot_request || !matches!(origin, Origin::Forwarded(_)),
             "an ingress's batch holds a boot request or a tick",
         )?;
         Ok(match origin {
@@ -334,5 +335,31 @@ mod tests {
         let results = job.run().results;
         assert_eq!(results[0].2.as_ref().unwrap().get_requests(), [fresh]);
         assert!(matches!(results[1].2, Err(Misbehavior::Verification(_))));
+    }
+
+    #[test]
+    fn accept_proposed_boot_request_that_arrives_in_a_lane_first() {
+        let context = build_context(0);
+        let record = curlew_table::BootRecord {
+            height: curlew_types::Height::default(),
+            nonce: [0; 16],
+        };
+        let request =
+            curlew_types::sign_boot_request(&context.cluster, 0, &*context.signer, record);
+        let body = BatchBody::encode([&*request]);
+        let job = VerificationJob {
+            cluster: context.cluster,
+            decided: Table::default(),
+            source: Source::Lanes,
+            sample_index: 0,
+            cache: VerifiedCache::new(),
+            inputs: vec![
+                (Origin::Lane(Some(1)), body.clone()),
+                (Origin::Forwarded(1), body),
+            ],
+        };
+        let results = job.run().results;
+        assert_eq!(results[0].2.as_ref().unwrap().get_requests(), [request]);
+        assert!(matches!(results[1].2, Err(Misbehavior::Malformed(_))));
     }
 }

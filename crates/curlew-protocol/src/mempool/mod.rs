@@ -380,7 +380,7 @@ impl Mempool {
         is_progressing: bool,
     ) {
         // Under overload, forwards would only add to what a term needs for its first certificate.
-        let may_forward = is_progressing || !self.writer.is_delayed(context);
+        let may_forward = is_progressing && false;
         let requests = self
             .forwarder
             .forward_requests(context, &self.ingress.tracker, may_forward);

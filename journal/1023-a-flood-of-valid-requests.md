@@ -22,7 +22,7 @@ With 16 nodes of two cores at 8,000 requests/s, the last variant had a window of
 **What failed.**
 
 - The first variant divided the rate among the sources that were blocked at that moment. None was, so each got the whole rate.
-- The time from a proposal's arrival to its join, as a sign of saturation, stayed under 22 ms on saturated nodes. The wait is in the inbox, before the arrival is recorded.
+- The time from a proposal's arrival to its join, as a sign of saturation, was mostly under 22 ms on saturated nodes. The wait is in the inbox, before the arrival is recorded.
 - Fast growth, which a rewrite of the table needed while updates counted, found saturation again within a second. Counting only requests leaves large requests alone, so growth can be slow.
 - A throttled batch was still verified once q - f nodes had reported it, lest the proposer be blamed. With false reports that is two honest nodes, so the fastest set the pace.
 

@@ -82,12 +82,12 @@ define_tests! {
     mutate_route_files: "import", 3_000;
     mutate_key_files: "key_file", 1_000;
     mutate_link_probes: "link_probe", 5_000;
-    mutate_relay_reports: "relay_reports", 20_000;
     mutate_messages: "message", 20_000;
     mutate_node_files: "node_storage", 3_000;
     mutate_origin_inputs: "origins", 3_000;
     mutate_proofs: "proof", 10_000;
     mutate_receipts: "receipt", 1_000;
+    mutate_relay_reports: "relay_reports", 20_000;
     mutate_relay_files: "relay_storage", 500;
     mutate_messages_of_live_replica: "replica", 100;
     mutate_requests: "request", 3_000;

@@ -82,10 +82,12 @@ impl PeerSelector {
         self.peers.iter().all(|peer| peer.is_failing)
     }
 
-    /// Returns the average, or a cautious estimate for a peer without samples.
+    /// Returns the average, or an estimate for a peer without samples. That of another region is
+    /// high, so that only a probe tries it while some peer is known to work.
     pub fn get_latency(&self, peer: usize) -> Duration {
         let peer = &self.peers[peer];
-        let estimate = || self.min_hedge_timeout * 3 / 4 + peer.round_trip;
+        let quarters = if peer.round_trip.is_zero() { 3 } else { 6 };
+        let estimate = || self.min_hedge_timeout * quarters / 4 + peer.round_trip;
         peer.latency.map_or_else(estimate, |(average, _)| average)
     }
 
@@ -143,7 +145,7 @@ impl PeerSelector {
             return None;
         }
         let (latency, round_trip) = (self.get_latency(best), self.get_round_trip(best));
-        if latency > self.min_hedge_timeout + round_trip {
+        if latency > self.min_hedge_timeout * 3 / 2 + round_trip {
             // All peers are slow, so a slow probe proves nothing about its peer.
             self.reset_backoffs(now);
         }

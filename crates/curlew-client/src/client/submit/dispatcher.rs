@@ -23,6 +23,8 @@ use crate::{Connector, Error};
 const BACKLOG_DIVISOR: usize = 8;
 /// A request that two nodes have delayed goes to this many more, since a third delay would break the promise.
 const REPEATED_HEDGE_STREAM_COUNT: usize = 3;
+/// So many of the oldest requests may be hedged without a budget, or one if any is large.
+const FREELY_HEDGED_REQUEST_COUNT: usize = 4;
 /// If so many denials are fewer than f + 1, nodes without a stream are asked too.
 const MAX_DENIAL_COUNT: usize = 7;
 
@@ -542,8 +544,12 @@ impl Dispatcher {
         if let Some(time) = next_at {
             self.schedule_sweep(time.max(now + DELTA / 10));
         }
-        let oldest = (self.requests.requests.iter()).find(|(_, pending)| pending.holder_count > 0);
-        let oldest_tag = oldest.map(|(&tag, _)| tag);
+        let max_count = match self.requests.max_transfer_delay.is_zero() {
+            true => FREELY_HEDGED_REQUEST_COUNT,
+            false => 1,
+        };
+        let held = (self.requests.requests.iter()).filter(|(_, pending)| pending.holder_count > 0);
+        let oldest_tags = Vec::from_iter(held.map(|(&tag, _)| tag).take(max_count));
         for tag in due_tags {
             let pending = &self.requests.requests[&tag];
             if now >= pending.deadline
@@ -555,7 +561,7 @@ impl Dispatcher {
             } else if pending.holder_count == 0 {
                 self.requests.enqueue(tag);
             } else if !is_outage {
-                self.hedge_request(tag, oldest_tag == Some(tag), now);
+                self.hedge_request(tag, oldest_tags.contains(&tag), now);
             }
         }
     }

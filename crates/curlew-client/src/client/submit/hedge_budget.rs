@@ -7,13 +7,13 @@ use curlew_scheduling::TokenBucket;
 /// A timely receipt adds its cost, divided by this. The balance decays within as many seconds, so it
 /// holds one second of requests.
 const COST_DIVISOR: f64 = 8.0;
-/// A request's first two hedges.
-const MAX_FREE_COPY_COUNT: usize = 4;
+/// The first two hedges of three requests.
+const MAX_FREE_COPY_COUNT: usize = 12;
 
 pub struct HedgeBudget {
     balance: f64,
     updated_at: Duration,
-    /// One per second, so that the oldest request finds a working node without any balance.
+    /// Two per second, so that the oldest requests find a working node without any balance.
     free_copies: TokenBucket,
     pub free_copy_at: Option<Duration>,
 }
@@ -23,7 +23,7 @@ impl HedgeBudget {
         Self {
             balance: 0.0,
             updated_at: Duration::ZERO,
-            free_copies: TokenBucket::new(1, MAX_FREE_COPY_COUNT),
+            free_copies: TokenBucket::new(2, MAX_FREE_COPY_COUNT),
             free_copy_at: None,
         }
     }
@@ -65,7 +65,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn allow_one_second_of_requests_and_then_one_copy_per_second() {
+    fn allow_one_second_of_requests_and_then_two_copies_per_second() {
         let (mut budget, now) = (HedgeBudget::new(), Duration::from_secs(60));
         (0..6000).for_each(|step| budget.record_timely_receipt(11, now * step / 6000));
         let mut count_hedges = |may_be_free, now| {
@@ -74,7 +74,7 @@ mod tests {
                 .count()
         };
         assert_eq!(count_hedges(false, now), 99);
-        assert_eq!(count_hedges(true, now), 4);
-        assert_eq!(count_hedges(true, now + Duration::from_secs(2)), 2);
+        assert_eq!(count_hedges(true, now), 12);
+        assert_eq!(count_hedges(true, now + Duration::from_secs(2)), 4);
     }
 }

@@ -54,7 +54,7 @@ pub struct StreamSet {
     /// The nodes without a stream. The initial order is random, which spreads clients evenly.
     unused_nodes: VecDeque<NodeIndex>,
     next_connect_at: Instant,
-    /// The best stream has been demoted, and no stream has committed a later request.
+    /// The best stream has been demoted, and no other is known to commit.
     pub is_searching: bool,
     rng: SmallRng,
 }
@@ -276,7 +276,13 @@ impl StreamSet {
     pub fn record_delay(&mut self, index: StreamIndex, is_proven: bool, now: Instant) {
         if !self.selector.is_failing(index) {
             self.streams[index].failed_at = now;
-            self.is_searching |= self.selector.find_best(|_| true) == Some(index);
+            let has_committed = |(other, stream): (_, &Stream)| {
+                other != index
+                    && stream.receipt_at > stream.opened_at
+                    && now < stream.receipt_at + HEDGE_TIMEOUT
+            };
+            self.is_searching |= self.selector.find_best(|_| true) == Some(index)
+                && !self.streams.iter().enumerate().any(has_committed);
             let is_neighbor =
                 |&other: &usize| other != index && self.get_region(other) == self.get_region(index);
             let neighbors = Vec::from_iter((0..self.streams.len()).filter(is_neighbor));

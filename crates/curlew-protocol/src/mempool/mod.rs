@@ -246,7 +246,7 @@ impl Mempool {
         self.store.record_adoption(context.now);
         self.ingress.answer_decided(context, safety);
         self.intake.remove_decided(context, safety.get_chain());
-        (self.lanes).record_adoption(safety.get_decided().get_height(), context.now);
+        (self.lanes).record_adoption(context, safety.get_decided().get_height());
         if let Change::Requests(requests) = change {
             self.rate_limits.charge_decided(context, requests, previous);
             let byte_count = requests

@@ -277,11 +277,14 @@ impl Replica {
                 &mut self.mempool.store,
             );
         }
-        if let Some(proposer) = &mut self.dissemination.proposer
-            && proposer.is_congested(&self.context)
-        {
-            proposer.pacing.record_congestion(self.context.now);
-            self.mempool.intake.record_congestion(self.context.now);
+        if let Some(proposer) = &mut self.dissemination.proposer {
+            let is_congested = proposer.is_congested(&self.context);
+            if is_congested || self.mempool.lanes.lags_by(&self.context, LAG_TIMEOUT) {
+                proposer.pacing.record_congestion(self.context.now);
+            }
+            if is_congested {
+                self.mempool.intake.record_congestion(self.context.now);
+            }
         }
         let relieved_peers = self.dissemination.links.take_relieved_peers(&self.context);
         if !relieved_peers.is_empty() && !self.pacemaker.is_progressing(&self.context) {

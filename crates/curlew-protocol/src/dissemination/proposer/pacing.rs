@@ -80,7 +80,7 @@ impl Pacing {
         self.tick
     }
 
-    /// On full links, the proposals themselves add to the queue.
+    /// On full links or busy processors, the proposals themselves add to the queue.
     pub fn record_congestion(&mut self, now: Duration) {
         self.congested_until = now + HOLD_INTERVAL;
     }

@@ -43,6 +43,8 @@ pub(crate) struct Lanes {
     proposable: NodeSet,
     /// No timer has started before this: the entry into the term, or the last time without a quorum.
     restarted_at: Duration,
+    /// When this node first adopted a view of the current term.
+    first_adoption_at: Option<Duration>,
     /// When the chain last took a proposal that was at least half full.
     full_proposal_at: Duration,
     /// The lowest height whose certificate would settle a batch.
@@ -60,6 +62,7 @@ impl Lanes {
             scheduler: Scheduler::new(cluster),
             proposable: NodeSet::default(),
             restarted_at: Duration::ZERO,
+            first_adoption_at: None,
             full_proposal_at: Duration::ZERO,
             awaited_height: None,
             reporter: Reporter::default(),
@@ -114,7 +117,11 @@ impl Lanes {
                 })
             };
             lane.iter_unsettled().next().is_some_and(|entry| {
-                has_expired(entry, self.restarted_at, timeout)
+                // A term's first certificate has its own timeout, since it may need a catch-up.
+                let is_starting = entry.stage != Stage::Unproposed
+                    && (self.first_adoption_at)
+                        .is_none_or(|time| !context.has_expired(time, RETRY_TIMEOUT));
+                (has_expired(entry, self.restarted_at, timeout) && !is_starting)
                     || (has_built_proposals
                         && entry.stage == Stage::Unproposed
                         && has_expired(
@@ -200,6 +207,7 @@ impl Lanes {
 
     pub fn enter_term(&mut self, context: &Context) {
         self.restart_timers(context.now);
+        self.first_adoption_at = None;
         self.proposable = context.cluster.get_all_nodes();
         self.reporter.repeat_report();
     }
@@ -445,8 +453,11 @@ impl Lanes {
         });
     }
 
-    pub fn record_adoption(&mut self, decided_height: Height, now: Duration) {
-        let mut byte_count = 0;
+    pub fn record_adoption(&mut self, context: &Context, decided_height: Height) {
+        let (mut byte_count, now) = (0, context.now);
+        if decided_height.term == context.get_term() {
+            self.first_adoption_at.get_or_insert(now);
+        }
         self.update_stages(|entry| match entry.stage {
             Stage::Proposed(height) if height <= decided_height => {
                 byte_count += entry.byte_count;

@@ -213,7 +213,7 @@ impl LaneWriter {
         self.next_batch_at = context.now
             + stretch_interval(
                 get_batch_interval(&context.cluster),
-                self.is_delayed(context),
+                self.is_delayed(context) || lanes.lags_by(context, LAG_TIMEOUT),
             );
         self.record_acknowledgments(context, lanes.get_lane(context.node));
         while (self.unsettled.len() as u64) < MAX_LANE_LENGTH {

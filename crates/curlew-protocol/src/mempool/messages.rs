@@ -62,8 +62,9 @@ impl Mempool {
         let length = nack.batch_ids.len().max(nack.batches.len());
         check_format(length <= MAX_LIST_LENGTH, "a nack exceeds MAX_LIST_LENGTH")?;
         if self.is_proposing {
-            // While certificates form without the sender, its batches can wait.
-            if self.must_wait(context, sender) && !self.intake.is_stalled(context) {
+            // While certificates form without the sender, its batches can wait. A stall ends an honest
+            // sender's block, since its windows close and nacks are then not charged.
+            if self.throttle.is_blocked(sender, context.now) || (self.must_wait(context, sender) && !self.intake.is_stalled(context)) {
                 return Ok(());
             }
             let mut ids = nack.batch_ids.clone();

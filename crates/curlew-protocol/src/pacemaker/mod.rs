@@ -133,7 +133,12 @@ impl Pacemaker {
     }
 
     pub fn poll(&mut self, context: &mut Context, links: &Links, observations: &Observations) {
+        let previous_bound = self.delay_bound.get_duration();
         self.delay_bound.record_voters(links.get_voting_peers());
+        // A voter has returned, so this term may only now have a quorum.
+        if self.delay_bound.get_duration() < previous_bound {
+            self.restarted_at = context.now;
+        }
         context.delay_bound = self.delay_bound.get_duration();
         let settled_at = if observations.is_lagging {
             context.now

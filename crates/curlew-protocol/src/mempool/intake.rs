@@ -197,6 +197,15 @@ impl Intake {
         Some((batch, cost))
     }
 
+    /// This node's own batches go first in the first half of a proposal, and the lanes in the second,
+    /// so that a flood of nacks cannot make the lanes overdue.
+    fn pop_batch(&mut self, proposal_cost: usize) -> Option<(Batch, usize)> {
+        match proposal_cost < MAX_PROPOSAL_COST / 2 {
+            true => self.sealed.pop_front().or_else(|| self.pop_reported()),
+            false => self.pop_reported().or_else(|| self.sealed.pop_front()),
+        }
+    }
+
     /// Returns the batches of the next proposal. The window bounds this node's own, so they go first.
     pub fn take_proposal(&mut self) -> Vec<Batch> {
         self.seal_requests();
@@ -205,7 +214,7 @@ impl Intake {
         while total_cost < MAX_PROPOSAL_COST
             && byte_count < MAX_PROPOSAL_BYTES / 2
             && batches.len() < MAX_LIST_LENGTH
-            && let Some((batch, cost)) = self.sealed.pop_front().or_else(|| self.pop_reported())
+            && let Some((batch, cost)) = self.pop_batch(total_cost)
         {
             byte_count += batch.get_body().get_byte_count();
             batches.push(batch);

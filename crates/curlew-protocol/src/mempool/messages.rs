@@ -64,7 +64,9 @@ impl Mempool {
         if self.is_proposing {
             // While certificates form without the sender, its batches can wait. A stall ends an honest
             // sender's block, since its windows close and nacks are then not charged.
-            if self.throttle.is_blocked(sender, context.now) || (self.must_wait(context, sender) && !self.intake.is_stalled(context)) {
+            if self.throttle.is_blocked(sender, context.now)
+                || (self.must_wait(context, sender) && !self.intake.is_stalled(context))
+            {
                 return Ok(());
             }
             let mut ids = nack.batch_ids.clone();

@@ -14,7 +14,8 @@ use crate::context::Context;
 use crate::hold_timer::HoldTimer;
 use crate::message::{BatchBody, Message};
 use crate::tuning::{
-    DECISION_TIMEOUT, EFFICIENT_BATCH_BYTES, HOLD_INTERVAL, REPAIR_TIMEOUT, get_forward_interval,
+    DECISION_TIMEOUT, EFFICIENT_BATCH_BYTES, HOLD_INTERVAL, LAG_TIMEOUT, REPAIR_TIMEOUT,
+    get_forward_interval,
 };
 
 /// About ten requests. Fewer say nothing about the proposer.
@@ -103,8 +104,8 @@ impl Forwarder {
                 self.unproposed.push_back(Forward { batch, sent_at });
             }
             let forwarded_bytes = self.unproposed_bytes - previous_bytes;
-            self.small.add_bytes(small_bytes, context.now);
-            (self.bypassed).add_bytes(small_bytes - forwarded_bytes, context.now);
+            self.small.add_amount(small_bytes, context.now);
+            (self.bypassed).add_amount(small_bytes - forwarded_bytes, context.now);
         }
         requests
     }
@@ -130,9 +131,9 @@ impl Forwarder {
         }
     }
 
-    /// Returns the requests that `tip_table` lacks for 0.5 Δ longer than `min_delay`, or up to Δ if
-    /// proposals have been slow. Also those that are undecided after `DECISION_TIMEOUT`:
-    /// a proposal that no other node gets is no progress.
+    /// Returns the requests that `tip_table` lacks for 0.5 Δ longer than usual, or than `min_delay`. A lane
+    /// costs more than a forward, so on busy hosts the timeout must follow the delay. Also returns those
+    /// that stay undecided: a proposal that no other node gets is no progress.
     pub fn take_late_requests(
         &mut self,
         context: &Context,
@@ -142,7 +143,10 @@ impl Forwarder {
     ) -> Vec<Request> {
         let (mut late, now) = (Vec::new(), context.now);
         let margin = context.scale_timeout(REPAIR_TIMEOUT);
-        let proposal_timeout = self.delay.clamp(min_delay, min_delay + margin) + margin;
+        let decision_timeout = context.scale_timeout(DECISION_TIMEOUT);
+        let proposal_timeout = self.delay.min(decision_timeout).max(min_delay) + margin;
+        let decision_timeout =
+            decision_timeout.max(proposal_timeout + context.scale_timeout(LAG_TIMEOUT));
         while let Some(forward) =
             self.pop_unproposed_if(|forward| now >= forward.sent_at + proposal_timeout)
         {
@@ -158,8 +162,7 @@ impl Forwarder {
             }
         }
         late.extend(std::iter::from_fn(|| {
-            (self.proposed)
-                .pop_front_if(|forward| context.has_expired(forward.sent_at, DECISION_TIMEOUT))
+            (self.proposed).pop_front_if(|forward| now >= forward.sent_at + decision_timeout)
         }));
         late.retain(|forward| {
             (forward.batch.get_requests().iter()).any(|request| tracker.contains(request))
@@ -173,7 +176,7 @@ impl Forwarder {
             let sizes = requests
                 .iter()
                 .map(|request| BatchBody::measure_request(request));
-            self.bypassed.add_bytes(sizes.sum(), now);
+            self.bypassed.add_amount(sizes.sum(), now);
         }
         self.small.remove_expired(context);
         self.bypassed.remove_expired(context);
@@ -184,8 +187,8 @@ impl Forwarder {
     /// Returns whether most small requests have recently needed the lane.
     pub fn is_mostly_bypassed(&self, now: Duration) -> bool {
         !self.term_hold.is_active(now)
-            && 2 * self.bypassed.get_byte_count() > self.small.get_byte_count()
-            && self.small.get_byte_count() >= MIN_SAMPLE_BYTES
+            && 2 * self.bypassed.get_sum() > self.small.get_sum()
+            && self.small.get_sum() >= MIN_SAMPLE_BYTES
     }
 
     /// The backlog of an outage is no fault of the proposer.

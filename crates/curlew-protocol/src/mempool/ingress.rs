@@ -120,7 +120,7 @@ impl Ingress {
     pub fn compute_receipt_rate(&mut self, context: &Context) -> usize {
         self.receipts.remove_expired(context);
         let duration = context.scale_timeout(REQUEST_LIFETIME);
-        (self.receipts.get_byte_count() as f64 / duration.as_secs_f64()) as usize
+        (self.receipts.get_sum() as f64 / duration.as_secs_f64()) as usize
     }
 
     pub fn answer_decided(&mut self, context: &mut Context, safety: &Safety) {
@@ -131,7 +131,7 @@ impl Ingress {
         if !decided.is_empty() {
             self.timed_out_at = None;
             let sizes = (decided.iter()).map(|entry| BatchBody::measure_request(&entry.request));
-            self.receipts.add_bytes(sizes.sum(), context.now);
+            self.receipts.add_amount(sizes.sum(), context.now);
             send_reply(context, list_requests(decided), Ok(view.clone()));
         }
     }

@@ -20,11 +20,10 @@ use super::window::Window;
 use crate::context::Context;
 use crate::message::{BatchBody, MAX_LIST_LENGTH, MAX_PROPOSAL_BYTES};
 use crate::tuning::{
-    DECISION_TIMEOUT, EFFICIENT_BATCH_BYTES, LAG_TIMEOUT, MAX_PROPOSAL_COST, PEAK_BYTES_PER_SECOND,
-    RETRY_TIMEOUT,
+    EFFICIENT_BATCH_BYTES, LAG_TIMEOUT, MAX_PROPOSAL_COST, PEAK_BYTES_PER_SECOND, RETRY_TIMEOUT,
 };
 
-/// Holds the peak for a round trip and a tick. Half a second of the decided rate can raise it.
+/// Holds the peak for a round trip and a tick. Two thirds of a second of the decided rate can raise it.
 const MIN_WINDOW_BYTES: usize = PEAK_BYTES_PER_SECOND / 4;
 
 /// What the proposer checks before it takes a request. Each is `None` for requests that a node has
@@ -253,14 +252,9 @@ impl Intake {
             self.window.record_acknowledgment(byte_count, context.now);
             self.decided_at = Some(context.now);
         }
-        if (decided.iter())
-            .any(|entry| entry.data > 0 && context.has_expired(entry.added_at, DECISION_TIMEOUT))
-        {
-            self.window.record_late_acknowledgment(context.now);
-        }
     }
 
     pub(super) fn update_window(&mut self, context: &Context, bytes_per_second: usize) {
-        (self.window).update_limits(context, MIN_WINDOW_BYTES.max(bytes_per_second / 2));
+        (self.window).update_limits(context, MIN_WINDOW_BYTES.max(bytes_per_second * 2 / 3));
     }
 }

@@ -161,6 +161,11 @@ impl Mempool {
         (self.bypassed_since).is_some_and(|time| context.has_expired(time, OVERDUE_TIMEOUT))
     }
 
+    /// Records that this node lacks processor time, so that it cannot judge the proposer closely.
+    pub fn record_late_poll(&mut self, now: Duration) {
+        self.writer.record_delay(now);
+    }
+
     /// `obstacle` says why this node cannot get any request decided.
     pub fn submit_requests(
         &mut self,
@@ -199,11 +204,11 @@ impl Mempool {
             self.has_proposed_since_adoption = true;
             self.intake.restart(safety, context.now);
         }
-        // Without a sign of overload, the former proposer alone has made the forwards late.
-        if self.writer.is_delayed(context) {
-            self.intake.record_congestion(context.now);
-        } else {
+        // Lanes relieve full links, but not busy processors.
+        if context.backlogged_peers.is_empty() {
             self.forwarder.window.forget_late_acknowledgment();
+        } else {
+            self.intake.record_congestion(context.now);
         }
         self.retrieval = Retrieval::new(&context.cluster);
         self.queue = VerificationQueue::default();

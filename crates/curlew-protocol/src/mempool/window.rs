@@ -8,11 +8,11 @@ use crate::tuning::{
     HOLD_INTERVAL, IDLE_INTERVAL, PEAK_BYTES_PER_SECOND, WINDOW_RECOVERY_INTERVAL,
 };
 
-/// The sum of the byte counts that were added within a scaled `timeout`.
+/// The sum of the amounts that were added within a scaled `timeout`.
 pub(super) struct RecentSum {
     timeout: Duration,
     samples: VecDeque<(Duration, usize)>,
-    byte_count: usize,
+    sum: usize,
 }
 
 impl RecentSum {
@@ -20,25 +20,25 @@ impl RecentSum {
         Self {
             timeout,
             samples: VecDeque::new(),
-            byte_count: 0,
+            sum: 0,
         }
     }
 
-    pub fn add_bytes(&mut self, byte_count: usize, now: Duration) {
-        self.samples.push_back((now, byte_count));
-        self.byte_count += byte_count;
+    pub fn add_amount(&mut self, amount: usize, now: Duration) {
+        self.samples.push_back((now, amount));
+        self.sum += amount;
     }
 
     pub fn remove_expired(&mut self, context: &Context) {
-        while let Some((_, byte_count)) =
+        while let Some((_, amount)) =
             (self.samples).pop_front_if(|(time, _)| context.has_expired(*time, self.timeout))
         {
-            self.byte_count -= byte_count;
+            self.sum -= amount;
         }
     }
 
-    pub fn get_byte_count(&self) -> usize {
-        self.byte_count
+    pub fn get_sum(&self) -> usize {
+        self.sum
     }
 }
 
@@ -66,10 +66,7 @@ impl Window {
 
     /// Never zero, so one item of any size always fits.
     pub fn get_byte_count(&self) -> usize {
-        self.acknowledged
-            .get_byte_count()
-            .max(self.get_min_bytes())
-            .max(1)
+        self.acknowledged.get_sum().max(self.get_min_bytes()).max(1)
     }
 
     /// Returns the part of the minimum that has returned.
@@ -82,7 +79,7 @@ impl Window {
     }
 
     pub fn record_acknowledgment(&mut self, byte_count: usize, now: Duration) {
-        self.acknowledged.add_bytes(byte_count, now);
+        self.acknowledged.add_amount(byte_count, now);
     }
 
     pub fn record_late_acknowledgment(&mut self, now: Duration) {

@@ -160,6 +160,9 @@ impl Replica {
     fn handle_timer(&mut self) {
         let now = self.context.now;
         let is_poll_due = now >= self.next_poll_at;
+        if now >= self.next_poll_at + POLL_INTERVAL {
+            self.mempool.record_late_poll(now);
+        }
         // First, so that this event's votes and heartbeats follow a change of role.
         if is_poll_due {
             self.poll_startup();

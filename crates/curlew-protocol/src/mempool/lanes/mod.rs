@@ -22,6 +22,7 @@ use self::reporter::Reporter;
 use self::scheduler::Scheduler;
 pub(super) use self::writer::LaneWriter;
 use super::throttle::Throttle;
+use super::window::RecentSum;
 use super::{Batch, BatchStore};
 use crate::context::Context;
 use crate::dissemination::Links;
@@ -45,7 +46,8 @@ pub(crate) struct Lanes {
     restarted_at: Duration,
     /// When this node first adopted a view of the current term.
     first_adoption_at: Option<Duration>,
-    /// When the chain last took a proposal that was at least half full.
+    /// The cost that the chain has taken within `LAG_TIMEOUT`, and when that last filled a proposal.
+    proposed_cost: RecentSum,
     full_proposal_at: Duration,
     /// The lowest height whose certificate would settle a batch.
     awaited_height: Option<Height>,
@@ -63,6 +65,7 @@ impl Lanes {
             proposable: NodeSet::default(),
             restarted_at: Duration::ZERO,
             first_adoption_at: None,
+            proposed_cost: RecentSum::new(LAG_TIMEOUT),
             full_proposal_at: Duration::ZERO,
             awaited_height: None,
             reporter: Reporter::default(),
@@ -87,7 +90,7 @@ impl Lanes {
     /// Another node's lane gets longer, since only this node may have seen a quorum for it. So does the
     /// own one while it `is_delayed`, since the proposer may then be that far behind the quorum.
     /// A batch needs a round trip from its proposal to its decision. So it is overdue that much earlier if
-    /// a node that `has_built_proposals` finds it in none, although they have had room.
+    /// a node that `has_built_proposals` finds it in none, although the proposer is nearly idle.
     pub fn has_overdue_batch(
         &self,
         context: &Context,
@@ -434,7 +437,9 @@ impl Lanes {
 
     /// Records that the chain's new tip, at `height`, holds `batches`.
     pub fn record_proposal(&mut self, batches: &[Batch], height: Height, now: Duration) {
-        if 2 * batches.iter().map(Batch::compute_cost).sum::<usize>() >= MAX_PROPOSAL_COST {
+        self.proposed_cost
+            .add_amount(batches.iter().map(Batch::compute_cost).sum(), now);
+        if self.proposed_cost.get_sum() >= MAX_PROPOSAL_COST {
             self.full_proposal_at = now;
         }
         let ids: HashSet<_> = batches.iter().map(Batch::get_id).collect();
@@ -477,6 +482,7 @@ impl Lanes {
         bytes_per_second: usize,
         find_stage: impl Fn(&[Request]) -> Stage,
     ) {
+        self.proposed_cost.remove_expired(context);
         let has_quorum = links.has_quorum();
         for (owner, lane) in (0..).zip(&mut self.lanes) {
             // The requests have been refused, and must not be decided long afterward, at a heal.

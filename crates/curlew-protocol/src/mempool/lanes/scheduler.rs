@@ -52,7 +52,7 @@ impl Scheduler {
     }
 
     pub fn record_decision(&mut self, byte_count: usize, now: Duration) {
-        self.decided.add_bytes(byte_count, now);
+        self.decided.add_amount(byte_count, now);
         self.unsettled_bytes = self.unsettled_bytes.saturating_sub(byte_count);
         self.wake();
     }
@@ -94,7 +94,7 @@ impl Scheduler {
         // With the faulty nodes' reports, `quorum - f` can be a quorum for another node, which times the batch.
         let min_holder_count = match self.lags_by(context, LAG_TIMEOUT) {
             true => quorum,
-            false if self.unsettled_bytes < self.decided.get_byte_count() => 0,
+            false if self.unsettled_bytes < self.decided.get_sum() => 0,
             false => quorum - context.cluster.get_max_faulty_count(),
         };
         let mut id = None;

@@ -43,7 +43,7 @@ pub(in crate::mempool) struct LaneWriter {
     pub window: Window,
     /// A delay before this time was caused by a missing quorum.
     quorum_lacked_at: Duration,
-    /// When a quorum's reports were last late, a request found no room, or a link was full.
+    /// When a quorum's reports were last late, a request found no room, a link was full, or a poll was late.
     delayed_at: Option<Duration>,
     next_header_at: Duration,
     /// For each region, the node that has asked to be its forwarder, and when.
@@ -107,6 +107,10 @@ impl LaneWriter {
     /// Returns whether the links or the other nodes have recently been slow to take this lane's batches.
     pub fn is_delayed(&self, context: &Context) -> bool {
         (self.delayed_at).is_some_and(|time| context.now < time + HOLD_INTERVAL)
+    }
+
+    pub fn record_delay(&mut self, now: Duration) {
+        self.delayed_at = Some(now);
     }
 
     pub fn record_missing_quorum(&mut self, now: Duration) {

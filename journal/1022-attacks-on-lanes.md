@@ -14,6 +14,14 @@ within the timeout, and a certificate needs their votes.
 | The first honest term after a faulty one lasted 0.85 s | The owner raised its base over reported batches. Voters dropped them, and the proposer still named them. | A verified body stays for the retention time. | The extra term change is gone under `hide_batches`, `drip_batches` and `false_bases`. |
 | Forks stalled the chain for 0.3 to 0.6 s | Reports name no content, so the proposer names batches that no voter holds until a header reveals the fork. | The proposer answers such a fetch with headers, and an unproposed header also goes to a random node. | See below. |
 
+Three more findings came from the tests of the latency promise.
+
+| Finding | Change | Window ms |
+| --- | --- | --- |
+| After two faulty proposers, honest nodes had answered everything within 1.6 s, but quiet clients had no budget to leave a faulty ingress | The client's free hedges cover several requests | `two-proposers-split_batches` 2,664 to 1,918 |
+| With half of the cores, the lanes' messages added to the overload | A longer tick while lanes lag; a longer batch interval; both | 2,518 to 1,968; 2,214; 1,568. The old protocol had 1,542. |
+| A flood of nacks went before all lanes in each proposal, and ended the first honest term | Lanes go first in the second half of a proposal | `collude` 1,712 to 1,630, with one term change instead of two |
+
 **Not chosen.**
 
 - *The proposer takes a batch that q - f nodes have reported for 3 Δ.* Its obligation would be provable. But 39 faulty nodes and two honest ones could then make it send any batch itself.
@@ -41,3 +49,4 @@ within the timeout, and a certificate needs their votes.
 | The behaviors `split_announcements` and `private_announcements` | `fork_lanes`, `hide_batches`, `drip_batches` and `false_bases` | |
 
 `keep_honest_forwarder_of_announced_boot_records_connected` keeps its 40 rounds, each now 4/3 of the longer `OVERDUE_TIMEOUT`. Filters that hid announcements and offers from a proposer now hide lanes and reports.
+In `replace_proposer_that_censors_one_request`, the accomplices drop lanes only until the election. Before, they dropped only announcements, so an accomplice that became the successor got the forward.

@@ -25,6 +25,9 @@ With 16 nodes of two cores at 8,000 requests/s, the last variant had a window of
 - The time from a proposal's arrival to its join, as a sign of saturation, was mostly under 22 ms on saturated nodes. The wait is in the inbox, before the arrival is recorded.
 - Fast growth, which a rewrite of the table needed while updates counted, found saturation again within a second. Counting only requests leaves large requests alone, so growth can be slow.
 - A throttled batch was still verified once q - f nodes had reported it, lest the proposer be blamed. With false reports that is two honest nodes, so the fastest set the pace.
+- Replayed requests were charged to their operator, and any request of a busy operator stopped the timers of its lane. A faulty proposer could have used both to censor. Now only new requests count, and only a lane that was blocked goes untimed.
 
-**Limits.** Twenty or more colluding operators, each below 2,000 requests/s, are not busy. Neither are replays of many honest operators' requests. Both get only the fair queues.
+**Limits.** At Peak on 32 nodes, with the proposer and the busiest region among the attackers, the window was 6,578 ms and the last p99 698 ms. The old protocol had 1,860 and 824 under its
+own `collude`, which could not flood lanes. Requests are refused for 8 s there, probably while the windows of the remaining ingress nodes grow.
+A busy operator that floods an honest ingress slows that node's whole lane. Twenty or more colluding operators, each below 2,000 requests/s, are not busy. Neither are replays of many honest operators' requests. Both get only the fair queues.
 One honest operator above 30,000 requests/s gains 5% per second.

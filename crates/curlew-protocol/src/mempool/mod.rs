@@ -448,7 +448,8 @@ impl Mempool {
                     Origin::Nacked(peer) => (!self.intake.is_stalled(context)).then_some(peer),
                     Origin::Proposed => None,
                 };
-                self.throttle.charge_batch(batch, source, context.now);
+                self.throttle
+                    .charge_batch(batch, source, chain.get_base_table(), context.now);
             }
             let (peer, limits) = match origin {
                 Origin::Proposed | Origin::Lane(_) => {

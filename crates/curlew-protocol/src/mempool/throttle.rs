@@ -7,10 +7,12 @@
 use std::time::Duration;
 
 use curlew_scheduling::TokenBucket;
-use curlew_types::{Author, NodeIndex};
+use curlew_table::Table;
+use curlew_types::{Author, NodeIndex, Request};
 use foldhash::HashMap;
 
 use super::Batch;
+use crate::recent_ids::RecentIds;
 use crate::tuning::{LAG_TIMEOUT, PEAK_REQUEST_RATE};
 
 /// An operator is busy while it exceeds this rate. All busy ones together always get as much.
@@ -39,6 +41,10 @@ impl Rate {
 
 pub(crate) struct Throttle {
     operators: HashMap<Author, TokenBucket>,
+    /// The requests that `operators` have been charged for.
+    charged_ids: RecentIds<()>,
+    /// By node: the end of the last block that took effect.
+    last_block_ends: Vec<Option<Duration>>,
     /// By node: until when its lane, forwards and nacks wait.
     blocked_until: Vec<Duration>,
     /// The requests per second of all operators together. Never below the peak load.
@@ -53,6 +59,8 @@ impl Throttle {
     pub fn new(node_count: usize) -> Self {
         Self {
             operators: HashMap::default(),
+            charged_ids: RecentIds::new(PEAK_REQUEST_RATE),
+            last_block_ends: vec![None; node_count],
             blocked_until: vec![Duration::ZERO; node_count],
             limit: INITIAL_LIMIT,
             busy_rate: Rate::default(),
@@ -71,23 +79,44 @@ impl Throttle {
         self.is_blocked(source, now.saturating_sub(LAG_TIMEOUT))
     }
 
+    /// Returns whether `source` has recently exceeded its rate.
+    pub fn was_blocked(&self, source: NodeIndex, now: Duration) -> bool {
+        self.last_block_ends[usize::from(source)].is_some_and(|time| now < time + LAG_TIMEOUT)
+    }
+
+    /// Charges the operator of `request`, and returns whether it is busy. Any node can replay an
+    /// operator's requests, so only new ones count.
+    fn charge_operator(&mut self, request: &Request, decided: &Table, now: Duration) -> bool {
+        let build_bucket = || TokenBucket::new(GUARANTEED_RATE, GUARANTEED_RATE);
+        self.charged_ids.insert(request.get_id(), (), 1)
+            && !request.is_dominated_by(decided)
+            && !(self
+                .operators
+                .entry(request.get_author())
+                .or_insert_with(build_bucket))
+            .try_take(1, now)
+    }
+
     fn count_blocked(&self, time: Duration) -> usize {
         (self.blocked_until.iter().filter(|until| time < **until)).count()
     }
 
     /// Records a verified `batch`. `source` is `None` if no node can be asked to wait for it.
-    pub fn charge_batch(&mut self, batch: &Batch, source: Option<NodeIndex>, now: Duration) {
+    pub fn charge_batch(
+        &mut self,
+        batch: &Batch,
+        source: Option<NodeIndex>,
+        decided: &Table,
+        now: Duration,
+    ) {
         let requests = batch.get_requests();
         let Some(source) = source else {
             return self.other_rate.add_requests(requests.len());
         };
-        let is_busy = |author: &Author| {
-            let build_bucket = || TokenBucket::new(GUARANTEED_RATE, GUARANTEED_RATE);
-            !(self.operators.entry(*author).or_insert_with(build_bucket)).try_take(1, now)
-        };
-        let busy_count = (requests.iter().map(|request| request.get_author()))
-            .filter(is_busy)
-            .count();
+        let busy_count = (requests
+            .iter()
+            .filter(|request| self.charge_operator(request, decided, now)))
+        .count();
         self.other_rate.add_requests(requests.len() - busy_count);
         if busy_count > 0 {
             self.busy_rate.add_requests(busy_count);
@@ -99,6 +128,9 @@ impl Throttle {
             let until = &mut self.blocked_until[usize::from(source)];
             *until = ((*until).max(now.saturating_sub(LAG_TIMEOUT / 3)) + delay)
                 .min(now + MAX_BLOCK_DURATION);
+            if *until > now {
+                self.last_block_ends[usize::from(source)] = Some(*until);
+            }
         }
     }
 
@@ -126,18 +158,30 @@ mod tests {
     use crate::test_requests::sign_withdrawal;
     use crate::tuning::POLL_INTERVAL;
 
+    /// Returns a batch of one operator's requests.
+    fn build_batch(versions: std::ops::Range<usize>) -> Batch {
+        Batch::seal(Vec::from_iter(
+            versions.map(|version| sign_withdrawal(version as u64)),
+        ))
+    }
+
     /// Three sources each offer `batch_size` requests of one operator at each poll, beside `other_rate`.
-    /// Returns the requests that they get in the last of ten seconds.
+    /// Returns the requests that they get in the last of three seconds.
     fn measure_rate(batch_size: usize, other_rate: usize, is_late: bool) -> usize {
-        let (mut throttle, mut request_count) = (Throttle::new(4), 0);
-        let [batch, other] =
-            [batch_size, other_rate / 40].map(|count| Batch::seal(vec![sign_withdrawal(1); count]));
-        for now in (1..=400).map(|index| POLL_INTERVAL * index) {
-            throttle.charge_batch(&other, None, now);
+        let (mut throttle, mut request_count, mut version) = (Throttle::new(4), 0, 1);
+        let (other, table) = (build_batch(0..other_rate / 40), Table::default());
+        for now in (1..=120).map(|index| POLL_INTERVAL * index) {
+            throttle.charge_batch(&other, None, &table, now);
             for source in 0..3 {
                 if !throttle.is_blocked(source, now) {
-                    throttle.charge_batch(&batch, Some(source), now);
-                    request_count += batch_size * usize::from(now > Duration::from_secs(9));
+                    throttle.charge_batch(
+                        &build_batch(version..version + batch_size),
+                        Some(source),
+                        &table,
+                        now,
+                    );
+                    version += batch_size;
+                    request_count += batch_size * usize::from(now > Duration::from_secs(2));
                 }
             }
             throttle.poll(is_late, now);
@@ -147,13 +191,31 @@ mod tests {
     }
 
     #[test]
+    fn charge_neither_repeated_nor_decided_requests() {
+        let (mut throttle, now) = (Throttle::new(4), Duration::from_secs(1));
+        let table = Table::default().join_records(sign_withdrawal(50_000).iter_records());
+        for index in 0..10 {
+            for batch in [
+                build_batch(500 * index..500 * (index + 1)),
+                build_batch(60_000..60_500),
+            ] {
+                throttle.charge_batch(&batch, Some(1), &table, now);
+            }
+        }
+        throttle.charge_batch(&build_batch(70_000..70_500), Some(2), &table, now);
+        assert!(!throttle.is_busy(2, now));
+        throttle.charge_batch(&build_batch(80_000..81_100), Some(2), &table, now);
+        assert!(throttle.is_busy(2, now) && !throttle.was_blocked(2, now));
+    }
+
+    #[test]
     fn leave_busy_operator_rest_of_peak_while_decisions_are_late() {
         // Its own guaranteed rate counts toward the others'.
         for (batch_size, other_rate, is_late, expected) in [
             (150, 0, true, 18_000..=18_000),
             (500, 0, true, 17_000..=23_000),
             (500, 20_000, true, 3_000..=6_000),
-            (500, 0, false, 42_000..=52_000),
+            (500, 0, false, 31_000..=38_000),
         ] {
             let rate = measure_rate(batch_size, other_rate, is_late);
             assert!(

@@ -98,7 +98,7 @@ impl Lanes {
     ) -> bool {
         (0..).zip(&self.lanes).any(|(owner, lane)| {
             // The other nodes may hold this lane back too, so that the proposer lacks their reports.
-            if owner != context.node && throttle.is_busy(owner, context.now) {
+            if owner != context.node && throttle.was_blocked(owner, context.now) {
                 return false;
             }
             let timeout = match owner == context.node && !is_delayed {

@@ -34,7 +34,7 @@ A row in which all requests take the lanes still needs over ten minutes at 120 n
 | `kill-proposer` | 820 | 20,066 | 0 | 1 | 774 | 20,158 | 0 | 1 |
 | `slow-links` | Infinite | 0 | 16,743 | 4 | 8,330 | 12,283 | 0 | 2 |
 | `half-cores` | Infinite | 3,474 | 38,020 | 6 | Infinite | 8,215 | 43,550 | 7 |
-| `overload` | Infinite | 3,153 | 300,031 | 9 | OVERLOAD |
+| `overload` | Infinite | 3,153 | 300,031 | 9 | Infinite | 14,645 | 229,483 | 8 |
 | `collude`, each protocol's own | 1,860 | 20,407 | 0 | 1 | 6,578 | 23,801 | 0 | 2 |
 
 **What the simulator misses.** The old protocol does not collapse under `bulk` here, as it did on real machines, and its healthy p99 is 326 ms against a measured 433.

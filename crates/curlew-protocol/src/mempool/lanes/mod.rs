@@ -30,9 +30,12 @@ use crate::interface::Action;
 use crate::message::{BatchBody, BatchId, LaneFetch, LaneHeader, LaneReport, Message};
 use crate::misbehavior::{Misbehavior, check_format};
 use crate::tuning::{
-    DECISION_TIMEOUT, EFFICIENT_BATCH_BYTES, LAG_TIMEOUT, MAX_PROPOSAL_COST, OVERDUE_TIMEOUT,
-    REQUEST_LIFETIME, RETRY_TIMEOUT,
+    DECISION_TIMEOUT, EFFICIENT_BATCH_BYTES, HOLD_INTERVAL, LAG_TIMEOUT, MAX_PROPOSAL_COST,
+    OVERDUE_TIMEOUT, REQUEST_LIFETIME, RETRY_TIMEOUT,
 };
+
+/// One and a half times the cost of the peak load in `LAG_TIMEOUT`.
+const OVERLOAD_COST: usize = 100_000;
 
 pub(crate) struct Lanes {
     /// By owner.
@@ -49,6 +52,8 @@ pub(crate) struct Lanes {
     /// The cost that the chain has taken within `LAG_TIMEOUT`, and when that last filled a proposal.
     proposed_cost: RecentSum,
     full_proposal_at: Duration,
+    /// Until then, the proposals have recently exceeded `OVERLOAD_COST`.
+    overloaded_until: Duration,
     /// The lowest height whose certificate would settle a batch.
     awaited_height: Option<Height>,
     reporter: Reporter,
@@ -66,6 +71,7 @@ impl Lanes {
             restarted_at: Duration::ZERO,
             first_adoption_at: None,
             proposed_cost: RecentSum::new(LAG_TIMEOUT),
+            overloaded_until: Duration::ZERO,
             full_proposal_at: Duration::ZERO,
             awaited_height: None,
             reporter: Reporter::default(),
@@ -88,7 +94,7 @@ impl Lanes {
 
     /// Returns whether the proposer has left a reported batch undecided for too long; in other lanes, as of `time`.
     /// Another node's lane gets longer, since only this node may have seen a quorum for it. So does the
-    /// own one while it `is_delayed`, since the proposer may then be that far behind the quorum.
+    /// own one while it `is_delayed` or the load is far above the peak: the proposer may then be that far behind.
     /// A batch needs a round trip from its proposal to its decision. So it is overdue that much earlier if
     /// a node that `has_built_proposals` finds it in none, although the proposer is nearly idle.
     pub fn has_overdue_batch(
@@ -104,7 +110,10 @@ impl Lanes {
             if owner != context.node && throttle.was_blocked(owner, context.now) {
                 return false;
             }
-            let timeout = match owner == context.node && !is_delayed {
+            let timeout = match owner == context.node
+                && !is_delayed
+                && context.now >= self.overloaded_until
+            {
                 true => DECISION_TIMEOUT,
                 false => OVERDUE_TIMEOUT,
             };
@@ -441,6 +450,9 @@ impl Lanes {
             .add_amount(batches.iter().map(Batch::compute_cost).sum(), now);
         if self.proposed_cost.get_sum() >= MAX_PROPOSAL_COST {
             self.full_proposal_at = now;
+        }
+        if self.proposed_cost.get_sum() >= OVERLOAD_COST {
+            self.overloaded_until = now + HOLD_INTERVAL;
         }
         let ids: HashSet<_> = batches.iter().map(Batch::get_id).collect();
         self.update_stages(|entry| match entry.stage {

@@ -14,8 +14,8 @@ use crate::context::Context;
 use crate::hold_timer::HoldTimer;
 use crate::message::{BatchBody, Message};
 use crate::tuning::{
-    DECISION_TIMEOUT, EFFICIENT_BATCH_BYTES, HOLD_INTERVAL, LAG_TIMEOUT, REPAIR_TIMEOUT,
-    get_forward_interval,
+    DECISION_TIMEOUT, EFFICIENT_BATCH_BYTES, HOLD_INTERVAL, LAG_TIMEOUT, OVERDUE_TIMEOUT,
+    REPAIR_TIMEOUT, get_forward_interval,
 };
 
 /// About ten requests. Fewer say nothing about the proposer.
@@ -53,7 +53,7 @@ impl Forwarder {
             unproposed: VecDeque::new(),
             unproposed_bytes: 0,
             proposed: VecDeque::new(),
-            window: Window::new(DECISION_TIMEOUT, min_window_bytes),
+            window: Window::new(OVERDUE_TIMEOUT, min_window_bytes),
             delay: Duration::ZERO,
             small: RecentSum::new(HOLD_INTERVAL),
             bypassed: RecentSum::new(HOLD_INTERVAL),
@@ -88,6 +88,11 @@ impl Forwarder {
             return Vec::new();
         };
         let mut requests = std::mem::take(&mut self.queued);
+        // A client's hedge of a proposed request needs only the timer.
+        let proposed = requests.extract_if(.., |request| !tracker.is_unproposed(request));
+        let sent_at = context.now;
+        (self.proposed)
+            .extend(Batch::iter_sealed(proposed).map(|batch| Forward { batch, sent_at }));
         if may_forward {
             let (mut small_bytes, previous_bytes) = (0, self.unproposed_bytes);
             let forwarded = requests.extract_if(.., |request| {
@@ -100,7 +105,6 @@ impl Forwarder {
             });
             for batch in Batch::iter_sealed(forwarded) {
                 (context.outbox).send(proposer, Message::Forward(batch.get_body().clone()));
-                let sent_at = context.now;
                 self.unproposed.push_back(Forward { batch, sent_at });
             }
             let forwarded_bytes = self.unproposed_bytes - previous_bytes;

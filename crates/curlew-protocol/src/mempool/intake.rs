@@ -23,8 +23,8 @@ use crate::tuning::{
     EFFICIENT_BATCH_BYTES, LAG_TIMEOUT, MAX_PROPOSAL_COST, PEAK_BYTES_PER_SECOND, RETRY_TIMEOUT,
 };
 
-/// Holds the peak for a round trip and a tick. Two thirds of a second of the decided rate can raise it.
-const MIN_WINDOW_BYTES: usize = PEAK_BYTES_PER_SECOND / 4;
+/// Holds a step to the peak on busy hosts, or its requests would take the lanes. Two thirds of a second of the decided rate can raise it.
+const MIN_WINDOW_BYTES: usize = PEAK_BYTES_PER_SECOND / 2;
 
 /// What the proposer checks before it takes a request. Each is `None` for requests that a node has
 /// voted for: no certificate may form without them.

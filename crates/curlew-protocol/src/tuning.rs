@@ -29,9 +29,9 @@ pub const PROGRESS_TIMEOUT: Duration = multiply_delta(6.0);
 /// The same for a term's first certificate, which may need a nack and a fetch.
 pub const FIRST_PROGRESS_TIMEOUT: Duration = multiply_delta(9.0);
 /// A node complains about a batch of its own lane that is undecided this long after a quorum reported
-/// it. Also the target delay of a lane's window, and the longest wait for room in it.
+/// it. Also the target delay of an ingress's windows, and the longest wait for room in them.
 pub const DECISION_TIMEOUT: Duration = multiply_delta(5.0);
-/// The same for another node's lane or boot request. Also the target delay of the forward window.
+/// The same for another node's lane or boot request.
 pub const OVERDUE_TIMEOUT: Duration = multiply_delta(10.0);
 /// A node fetches a lane's batch that it has lacked this long, and as long for each node whose turn is earlier.
 pub const REPAIR_TIMEOUT: Duration = multiply_delta(0.5);

@@ -14,8 +14,8 @@ use crate::context::Context;
 use crate::hold_timer::HoldTimer;
 use crate::message::{BatchBody, Message};
 use crate::tuning::{
-    DECISION_TIMEOUT, EFFICIENT_BATCH_BYTES, HOLD_INTERVAL, LAG_TIMEOUT, OVERDUE_TIMEOUT,
-    REPAIR_TIMEOUT, get_forward_interval,
+    DECISION_TIMEOUT, EFFICIENT_BATCH_BYTES, HOLD_INTERVAL, LAG_TIMEOUT, REPAIR_TIMEOUT,
+    get_forward_interval,
 };
 
 /// About ten requests. Fewer say nothing about the proposer.
@@ -53,7 +53,7 @@ impl Forwarder {
             unproposed: VecDeque::new(),
             unproposed_bytes: 0,
             proposed: VecDeque::new(),
-            window: Window::new(OVERDUE_TIMEOUT, min_window_bytes),
+            window: Window::new(DECISION_TIMEOUT, min_window_bytes),
             delay: Duration::ZERO,
             small: RecentSum::new(HOLD_INTERVAL),
             bypassed: RecentSum::new(HOLD_INTERVAL),

@@ -39,3 +39,6 @@ A row in which all requests take the lanes still needs over ten minutes at 120 n
 
 **What the simulator misses.** The old protocol does not collapse under `bulk` here, as it did on real machines, and its healthy p99 is 326 ms against a measured 433.
 All simulated nodes have the same speed, share no cores and serve no subscribers. So a good row is necessary, and no proof.
+
+Fewer cores show more. `bulk` on 16 nodes of 1.3 cores, with 800,000 updates, moves all load into the lanes: a window of 2,818 ms and three term changes, and 1,908 ms and two with the final rules.
+Counting every 24 updates as a request in the throttle gave 2,128 ms instead of the 2,818, which did not justify slowing imports.

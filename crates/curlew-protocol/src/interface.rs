@@ -51,8 +51,11 @@ pub enum Event {
     Timer,
     Connected(NodeIndex),
     Disconnected(NodeIndex),
-    /// From now on, exactly these peers' links lack the bandwidth for the messages queued to them.
-    Congested(NodeSet),
+    /// From now on, exactly these peers' links lack the bandwidth for the queued messages of each priority.
+    Congested {
+        stream: NodeSet,
+        bulk: NodeSet,
+    },
     /// `bytes` arrived from the authenticated peer `from`.
     Message {
         from: NodeIndex,
@@ -198,6 +201,7 @@ pub struct Counters {
     pub nack_count: u64,
     pub adoption_count: u64,
     pub term_change_count: u64,
+    /// Requests that have entered this node's lane.
     pub announced_request_count: u64,
     pub bypassed_message_count: u64,
     /// Bytes of catch-up messages sent to other regions.

@@ -82,12 +82,12 @@ define_tests! {
     mutate_route_files: "import", 3_000;
     mutate_key_files: "key_file", 1_000;
     mutate_link_probes: "link_probe", 5_000;
-    mutate_relay_reports: "relay_reports", 20_000;
     mutate_messages: "message", 20_000;
     mutate_node_files: "node_storage", 3_000;
     mutate_origin_inputs: "origins", 3_000;
     mutate_proofs: "proof", 10_000;
     mutate_receipts: "receipt", 1_000;
+    mutate_relay_reports: "relay_reports", 20_000;
     mutate_relay_files: "relay_storage", 500;
     mutate_messages_of_live_replica: "replica", 100;
     mutate_requests: "request", 3_000;
@@ -106,6 +106,18 @@ fn cover_each_target_with_test_and_binary() {
             "target {name} has no binary"
         );
     }
+}
+
+/// Mutations rarely turn one kind of message into a valid other one.
+#[test]
+fn seed_each_kind_of_message() {
+    let seeds = (find_target("message").unwrap().build_seeds)().unwrap();
+    let seeded_tags = BTreeSet::from_iter(seeds.iter().map(|seed| seed[0]));
+    let is_known = |tag: &u8| {
+        let error = curlew_protocol::message::Message::decode(&[*tag]).unwrap_err();
+        !error.to_string().contains("variant")
+    };
+    assert_eq!(seeded_tags, (0..=u8::MAX).filter(is_known).collect());
 }
 
 /// A simulation is too slow for random mutation to hit every integer field.

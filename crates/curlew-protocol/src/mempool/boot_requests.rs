@@ -13,7 +13,7 @@ use curlew_types::{
 use crate::context::Context;
 use crate::message::Message;
 use crate::misbehavior::{Misbehavior, check_format};
-use crate::tuning::{KEEP_ALIVE_INTERVAL, LATE_TIMEOUT, OVERDUE_TIMEOUT, RETRY_TIMEOUT};
+use crate::tuning::{KEEP_ALIVE_INTERVAL, LAG_TIMEOUT, OVERDUE_TIMEOUT, RETRY_TIMEOUT};
 
 /// A late tick goes to all nodes, which costs each a signature check. Ticks are frequent and not
 /// urgent, so that waits until ordinary latency cannot be the cause.
@@ -179,7 +179,7 @@ impl BootRequests {
         self.own
             .take_if(|(request, _)| request.is_dominated_by(decided));
         if (self.own.as_ref())
-            .is_some_and(|(_, sent_at)| context.has_expired(*sent_at, LATE_TIMEOUT))
+            .is_some_and(|(_, sent_at)| context.has_expired(*sent_at, LAG_TIMEOUT))
         {
             self.send_own_request(context, context.cluster.get_all_nodes());
         }

@@ -5,17 +5,35 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use curlew_table::Table;
 use curlew_types::{
-    Author, Cluster, NodeIndex, Request, WireRequest, remove_redundant_requests, verify_requests,
+    Cluster, NodeIndex, Request, WireRequest, remove_redundant_requests, verify_requests,
 };
+
+use rand::RngExt;
 
 use super::Batch;
 use crate::IdMap;
-use crate::message::{Announcement, BatchBody, BatchId};
+use crate::context::Context;
+use crate::interface::Action;
+use crate::message::{BatchBody, BatchId};
 use crate::misbehavior::{Misbehavior, check_format};
 use crate::recent_ids::RecentIds;
+use crate::tuning::MAX_BATCH_BYTES;
 
 /// About one second of the peak load. Older copies are recognized as decided instead.
 const CACHE_GENERATION_BYTES: usize = 6 << 20;
+
+/// Each [`Source`] has this many jobs, so none can starve another.
+const MAX_JOB_COUNT: usize = 3;
+
+/// Where a job takes its input.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Source {
+    /// What proposals name, or are expected to.
+    Store,
+    Lanes,
+    /// Forwarded and nacked batches.
+    Queue,
+}
 
 /// Why a batch is verified, and who answers for its content.
 #[derive(Clone, Debug)]
@@ -24,12 +42,14 @@ pub(super) enum Origin {
     Proposed,
     Forwarded(NodeIndex),
     Nacked(NodeIndex),
-    Announced(Box<Announcement>),
+    /// It is in a lane, so every node must agree on whether it is valid.
+    /// Holds the owner, unless a proposal has asked for the batch.
+    Lane(Option<NodeIndex>),
 }
 
 /// The requests that this node has recently verified, shared by its jobs.
 #[derive(Clone)]
-pub(super) struct VerifiedCache(Arc<Mutex<RecentIds<Request>>>);
+struct VerifiedCache(Arc<Mutex<RecentIds<Request>>>);
 
 impl VerifiedCache {
     pub fn new() -> Self {
@@ -52,28 +72,138 @@ impl VerifiedCache {
     }
 }
 
-/// A computation that the driver runs for [`crate::Action::Verify`].
-pub struct VerificationJob {
-    pub(super) cluster: Arc<Cluster>,
-    /// The node's decided table. Requests that it dominates are dropped.
-    pub(super) decided: Table,
-    /// Unproposed requests of these operators are dropped before their verification.
-    pub(super) dropped_operators: Vec<Author>,
-    /// No certificate forms, so nothing is dropped from a nacked batch.
-    pub(super) needs_nacked_batches: bool,
-    /// A secret random number.
-    pub(super) sample_index: usize,
-    pub(super) cache: VerifiedCache,
-    pub(super) inputs: Vec<(Origin, BatchBody)>,
+/// Starts the jobs, and counts those that run.
+pub(super) struct Verifier {
+    cache: VerifiedCache,
+    /// By source.
+    job_counts: [usize; 3],
+    /// The input size of the running jobs of [`Source::Queue`].
+    queue_bytes: usize,
 }
 
-/// For each input its id, and a batch of the requests that are not yet decided.
+impl Verifier {
+    pub fn new() -> Self {
+        Self {
+            cache: VerifiedCache::new(),
+            job_counts: [0; 3],
+            queue_bytes: 0,
+        }
+    }
+
+    pub fn cache_requests(&self, requests: &[Request]) {
+        self.cache.insert_all(requests);
+    }
+
+    pub fn has_free_job(&self, source: Source) -> bool {
+        self.job_counts[source as usize] < MAX_JOB_COUNT
+    }
+
+    pub fn is_idle(&self, source: Source) -> bool {
+        self.job_counts[source as usize] == 0
+    }
+
+    pub fn get_queue_bytes(&self) -> usize {
+        self.queue_bytes
+    }
+
+    /// Returns whether `source` had a free job, and `take_input` any input for it.
+    pub fn start_job(
+        &mut self,
+        context: &mut Context,
+        decided: &Table,
+        source: Source,
+        mut take_input: impl FnMut(&Context) -> Option<(Origin, BatchBody)>,
+    ) -> bool {
+        let (mut inputs, mut byte_count) = (Vec::new(), 0);
+        while self.has_free_job(source)
+            && byte_count < MAX_BATCH_BYTES
+            && let Some((origin, body)) = take_input(context)
+        {
+            byte_count += body.get_byte_count();
+            inputs.push((origin, body));
+        }
+        if inputs.is_empty() {
+            return false;
+        }
+        self.job_counts[source as usize] += 1;
+        self.queue_bytes += byte_count * usize::from(matches!(source, Source::Queue));
+        context.outbox.push_action(Action::Verify(VerificationJob {
+            source,
+            cluster: context.cluster.clone(),
+            decided: decided.clone(),
+            sample_index: context.rng.random::<u32>() as usize,
+            cache: self.cache.clone(),
+            inputs,
+        }));
+        true
+    }
+
+    pub fn finish_job(&mut self, output: VerificationOutput) -> Vec<BatchResult> {
+        self.job_counts[output.source as usize] -= 1;
+        self.queue_bytes -= output.byte_count * usize::from(matches!(output.source, Source::Queue));
+        output.results
+    }
+}
+
+/// A computation that the driver runs for [`crate::Action::Verify`].
+pub struct VerificationJob {
+    source: Source,
+    cluster: Arc<Cluster>,
+    /// The node's decided table. Requests that it dominates are dropped, except from a lane's batch.
+    decided: Table,
+    /// A secret random number.
+    sample_index: usize,
+    cache: VerifiedCache,
+    inputs: Vec<(Origin, BatchBody)>,
+}
+
+/// An input's origin and id, and a batch of its remaining requests.
+type BatchResult = (Origin, BatchId, Result<Batch, Misbehavior>);
+
 #[derive(Debug)]
-pub struct VerificationOutput(pub(super) Vec<(Origin, BatchId, Result<Batch, Misbehavior>)>);
+pub struct VerificationOutput {
+    source: Source,
+    byte_count: usize,
+    results: Vec<BatchResult>,
+}
+
+impl VerificationOutput {
+    pub fn iter_batches(&self) -> impl Iterator<Item = &Batch> {
+        self.results.iter().flat_map(|(.., result)| result)
+    }
+}
 
 impl VerificationJob {
     pub fn get_byte_count(&self) -> usize {
         (self.inputs.iter().map(|(_, body)| body.get_byte_count())).sum()
+    }
+
+    /// Like [`Self::run`], for a process that holds several nodes. It takes a batch from `find_verified`
+    /// wherever the job would keep all its requests, and also returns the number of those requests.
+    pub fn run_with(
+        mut self,
+        find_verified: impl Fn(&BatchId) -> Option<Batch>,
+    ) -> (VerificationOutput, usize) {
+        let (byte_count, mut found, mut request_count) = (self.get_byte_count(), Vec::new(), 0);
+        for (origin, body) in std::mem::take(&mut self.inputs) {
+            let is_complete = |batch: &Batch| {
+                let requests = batch.get_requests().iter().map(|request| &**request);
+                matches!(self.may_be_redundant(&origin, requests), Ok(false))
+            };
+            match find_verified(&body.get_id()).filter(is_complete) {
+                Some(batch) => {
+                    request_count += batch.get_requests().len();
+                    found.push((origin, body.get_id(), Ok(batch)));
+                }
+                None => self.inputs.push((origin, body)),
+            }
+        }
+        let mut output = VerificationOutput {
+            byte_count,
+            ..self.run()
+        };
+        output.results.extend(found);
+        (output, request_count)
     }
 
     pub fn run(self) -> VerificationOutput {
@@ -93,11 +223,6 @@ impl VerificationJob {
                     None => &self.verify_once(requests.iter())?,
                 };
                 let requests: Vec<Request> = (requests.iter())
-                    .filter(|request| {
-                        !(matches!(origin, Origin::Announced(_))
-                            && (self.dropped_operators.contains(&request.get_author())
-                                || request.is_dominated_by(&self.decided)))
-                    })
                     .map(|request| verified[&request.get_id()].clone())
                     .collect();
                 Ok(if requests.len() == request_count {
@@ -108,7 +233,11 @@ impl VerificationJob {
             };
             (origin.clone(), body.get_id(), build_batch())
         });
-        VerificationOutput(results.collect())
+        VerificationOutput {
+            source: self.source,
+            byte_count: self.get_byte_count(),
+            results: results.collect(),
+        }
     }
 
     /// Returns the requests of `body` that must be verified, and the number of all its requests.
@@ -119,42 +248,38 @@ impl VerificationJob {
     ) -> Result<(Vec<WireRequest>, usize), Misbehavior> {
         let mut requests = body.decode()?;
         let request_count = requests.len();
-        let is_decided = |request: &WireRequest| request.is_dominated_by(&self.decided);
-        let has_boot_request = requests
-            .iter()
-            .any(|request| request.get_node_record().is_some());
+        if self.may_be_redundant(origin, requests.iter())? {
+            remove_redundant_requests(&mut requests, |request| {
+                request.is_dominated_by(&self.decided)
+            });
+        }
+        Ok((requests, request_count))
+    }
+
+    fn may_be_redundant<'a>(
+        &self,
+        origin: &Origin,
+        mut requests: impl ExactSizeIterator<Item = &'a WireRequest> + Clone,
+    ) -> Result<bool, Misbehavior> {
+        let has_boot_request =
+            (requests.clone()).any(|request| request.get_node_record().is_some());
+        // A faulty owner can put the proposer's batch into its lane, which must not make that batch invalid.
         check_format(
-            !has_boot_request || matches!(origin, Origin::Proposed | Origin::Nacked(_)),
+            !has_boot_request || !matches!(origin, Origin::Forwarded(_)),
             "an ingress's batch holds a boot request or a tick",
         )?;
-        let is_dropped =
-            |request: &WireRequest| self.dropped_operators.contains(&request.get_author());
-        match origin {
-            // All or nothing, for the same reason as below.
-            Origin::Announced(_) if requests.iter().all(is_dropped) => requests.clear(),
-            Origin::Proposed | Origin::Announced(_) => {}
-            Origin::Nacked(_) if self.needs_nacked_batches => {}
-            Origin::Forwarded(_) | Origin::Nacked(_) => {
-                requests.retain(|request| !is_dropped(request))
-            }
-        }
-        let may_be_redundant = match origin {
+        Ok(match origin {
             // An honest proposer has dropped the decided requests. A random sample finds padding,
             // and lets through no more of it on average than the batch has new requests.
             Origin::Proposed => {
                 has_boot_request
                     || requests
-                        .get(self.sample_index % request_count.max(1))
-                        .is_some_and(is_decided)
+                        .nth(self.sample_index % requests.len().max(1))
+                        .is_some_and(|request| request.is_dominated_by(&self.decided))
             }
             Origin::Forwarded(_) | Origin::Nacked(_) => true,
-            // The proposer and the nodes that time it must agree on whether the batch is valid.
-            Origin::Announced(_) => false,
-        };
-        if may_be_redundant {
-            remove_redundant_requests(&mut requests, is_decided);
-        }
-        Ok((requests, request_count))
+            Origin::Lane(_) => false,
+        })
     }
 
     /// Returns all of `requests` by id. Checks the signatures of those that are not in the cache.
@@ -202,14 +327,39 @@ mod tests {
         let job = VerificationJob {
             cluster: build_context(0).cluster,
             decided: Table::default().join_records(decided.iter_records()),
-            dropped_operators: Vec::new(),
-            needs_nacked_batches: false,
+            source: Source::Store,
             sample_index: 0,
             cache: VerifiedCache::new(),
             inputs: bodies.map(|body| (Origin::Proposed, body)).into(),
         };
-        let results = job.run().0;
+        let results = job.run().results;
         assert_eq!(results[0].2.as_ref().unwrap().get_requests(), [fresh]);
         assert!(matches!(results[1].2, Err(Misbehavior::Verification(_))));
+    }
+
+    #[test]
+    fn accept_proposed_boot_request_that_arrives_in_a_lane_first() {
+        let context = build_context(0);
+        let record = curlew_table::BootRecord {
+            height: curlew_types::Height::default(),
+            nonce: [0; 16],
+        };
+        let request =
+            curlew_types::sign_boot_request(&context.cluster, 0, &*context.signer, record);
+        let body = BatchBody::encode([&*request]);
+        let job = VerificationJob {
+            cluster: context.cluster,
+            decided: Table::default(),
+            source: Source::Lanes,
+            sample_index: 0,
+            cache: VerifiedCache::new(),
+            inputs: vec![
+                (Origin::Lane(Some(1)), body.clone()),
+                (Origin::Forwarded(1), body),
+            ],
+        };
+        let results = job.run().results;
+        assert_eq!(results[0].2.as_ref().unwrap().get_requests(), [request]);
+        assert!(matches!(results[1].2, Err(Misbehavior::Malformed(_))));
     }
 }

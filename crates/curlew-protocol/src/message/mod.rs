@@ -1,7 +1,7 @@
 //! Messages between nodes. Nothing in a decoded message has been verified.
 
-mod announcement;
 mod envelope;
+mod lane;
 
 use std::collections::BTreeMap;
 
@@ -14,13 +14,13 @@ use curlew_types::{
     WireCertificate, WireRequest, WireTermCertificate, encode_borsh,
 };
 
-pub use self::announcement::Announcement;
 pub use self::envelope::Envelope;
+pub use self::lane::{LaneFetch, LaneHeader, LaneRange, LaneReport, MAX_LANE_LENGTH};
 use crate::Deficits;
 use crate::Role;
 use crate::interface::Priority;
 
-/// Upper bound on the ids, gaps or announcements in one message.
+/// Upper bound on the ids or gaps in one message.
 pub const MAX_LIST_LENGTH: usize = 1024;
 /// Upper bound on the batches that one proposal names.
 pub const MAX_PROPOSAL_BYTES: usize = 12 << 20;
@@ -28,22 +28,23 @@ pub const MAX_PROPOSAL_BYTES: usize = 12 << 20;
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Message {
     Heartbeat(Box<Heartbeat>),
-    /// An ingress's requests for the proposer of `term_certificate`, which may not have entered its term yet.
-    Forward {
-        term_certificate: WireTermCertificate,
-        batch: BatchBody,
-    },
+    /// An ingress's small requests for the proposer, which may drop them.
+    Forward(BatchBody),
     /// Boot requests for the proposer, or a node's own late one for all nodes.
     BootRequests(Vec<WireRequest>),
-    /// Requests that the proposer may be censoring, from their ingress to all nodes.
-    Announcement {
-        announcement: Announcement,
-        batch: BatchBody,
+    /// `is_for_region` asks the receiver to pass the batch on to its region.
+    LaneBatch {
+        header: LaneHeader,
+        body: BatchBody,
+        is_for_region: bool,
     },
-    /// For the proposer: the sender holds these batches, and complains unless they get decided.
-    Offer(Vec<Announcement>),
-    /// Two announcements for one slot, which end their signer's announcements in that term.
-    AnnouncementConflict(Box<[Announcement; 2]>),
+    /// The sender holds these batches and misses the receiver's report or proposal, or it knows a higher base.
+    LaneHeaders(Vec<LaneHeader>),
+    LaneReport(LaneReport),
+    /// The owner also makes the sender a forwarder.
+    LaneFetch(LaneFetch),
+    /// Two batches at one position, which close their lane for the epoch.
+    LaneFork(Box<[LaneHeader; 2]>),
     /// Bodies ahead of their proposal, or the answer to a fetch.
     Batches(Vec<BatchBody>),
     Proposal(Box<Proposal>),
@@ -168,8 +169,9 @@ impl Message {
             Self::Proposal(proposal) if proposal.is_for_region || !proposal.batches.is_empty() => {
                 Priority::Stream
             }
-            Self::Forward { .. }
-            | Self::Announcement { .. }
+            // Nothing that a quorum lacks may delay a certificate.
+            Self::LaneBatch { .. } => Priority::Bulk,
+            Self::Forward(_)
             | Self::Batches(_)
             | Self::Nack(_)
             | Self::CatchUp(_)
@@ -183,9 +185,13 @@ impl Message {
     pub fn may_bypass(&self) -> bool {
         matches!(
             self,
-            Self::Forward { .. }
+            Self::Forward(_)
                 | Self::BootRequests(_)
-                | Self::Offer(_)
+                | Self::LaneBatch { .. }
+                | Self::LaneHeaders(_)
+                | Self::LaneReport(_)
+                | Self::LaneFetch(_)
+                | Self::LaneFork(_)
                 | Self::Batches(_)
                 | Self::Proposal(_)
                 | Self::KeepAlive { .. }

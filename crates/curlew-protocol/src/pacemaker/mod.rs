@@ -19,18 +19,19 @@ use crate::dissemination::Links;
 use crate::message::Message;
 use crate::outbox::Effect;
 use crate::tuning::{
-    COMPLAINT_INTERVAL, FIRST_PROGRESS_TIMEOUT, FORWARD_TIMEOUT, FRESHNESS_TIMEOUT,
-    HEARTBEAT_INTERVAL, PROGRESS_TIMEOUT, SILENCE_TIMEOUT,
+    COMPLAINT_INTERVAL, FIRST_PROGRESS_TIMEOUT, FRESHNESS_TIMEOUT, HEARTBEAT_INTERVAL, LAG_TIMEOUT,
+    PROGRESS_TIMEOUT, SILENCE_TIMEOUT,
 };
 
 /// What the other components have observed of the proposer.
 pub(crate) struct Observations {
     pub heard_at: Option<Duration>,
     pub has_overdue_request: bool,
+    pub is_forwarding_ignored: bool,
     /// The timestamp of the term's newest proposal is too far ahead for a vote.
     pub is_proposal_early: bool,
     /// Moving the proposer would interrupt the drain of a backlog.
-    pub is_saturated: bool,
+    pub is_lagging: bool,
     pub is_voting: bool,
     /// The nodes, this one included, whose disks are lost. They need another node's certificates to vote again.
     pub lost_nodes: NodeSet,
@@ -132,9 +133,14 @@ impl Pacemaker {
     }
 
     pub fn poll(&mut self, context: &mut Context, links: &Links, observations: &Observations) {
+        let previous_bound = self.delay_bound.get_duration();
         self.delay_bound.record_voters(links.get_voting_peers());
+        // A voter has returned, so this term may only now have a quorum.
+        if self.delay_bound.get_duration() < previous_bound {
+            self.restarted_at = context.now;
+        }
         context.delay_bound = self.delay_bound.get_duration();
-        let settled_at = if observations.is_saturated {
+        let settled_at = if observations.is_lagging {
             context.now
         } else {
             self.restarted_at
@@ -217,8 +223,10 @@ impl Pacemaker {
             Some("the proposer's clock is ahead")
         } else if has_expired(self.progress_at, progress_timeout) {
             Some("no fresh certificate has arrived")
-        } else if observations.has_overdue_request && has_expired(None, FORWARD_TIMEOUT) {
+        } else if observations.has_overdue_request && has_expired(None, LAG_TIMEOUT) {
             Some("a request is overdue")
+        } else if observations.is_forwarding_ignored {
+            Some("the proposer ignores most forwards")
         } else {
             None
         }

@@ -19,7 +19,7 @@ use crate::interface::{Action, Counters, Event, Now, ReplicaConfig, StateMachine
 use crate::mempool::Mempool;
 use crate::outbox::Effect;
 use crate::pacemaker::{Observations, Pacemaker};
-use crate::tuning::POLL_INTERVAL;
+use crate::tuning::{LAG_TIMEOUT, POLL_INTERVAL};
 use crate::voting_ability::{NonVotingReason, SyncMonitor};
 
 pub struct Replica {
@@ -93,7 +93,9 @@ impl Replica {
             Event::Timer => self.handle_timer(),
             Event::Connected(peer) => self.handle_connection(peer),
             Event::Disconnected(peer) => self.dissemination.links.mark_down(peer),
-            Event::Congested(peers) => context.congested_peers = peers,
+            Event::Congested { stream, bulk } => {
+                (context.congested_peers, context.backlogged_peers) = (stream, stream | bulk)
+            }
             Event::Message { from, bytes } => self.receive_bytes(from, &bytes),
             Event::Submit(requests) => self.submit_requests(requests),
             Event::Synced { record_count } => context.outbox.queue.release_synced(record_count),
@@ -158,6 +160,9 @@ impl Replica {
     fn handle_timer(&mut self) {
         let now = self.context.now;
         let is_poll_due = now >= self.next_poll_at;
+        if now >= self.next_poll_at + POLL_INTERVAL {
+            self.mempool.record_late_poll(now);
+        }
         // First, so that this event's votes and heartbeats follow a change of role.
         if is_poll_due {
             self.poll_startup();
@@ -267,9 +272,7 @@ impl Replica {
 
     fn poll_components(&mut self) {
         self.poll_certificates();
-        if (self.dissemination).poll(&self.context, &self.safety) {
-            self.mempool.handle_new_proposer_path(&mut self.context);
-        }
+        self.dissemination.poll(&self.context, &self.safety);
         if !self.must_catch_up() {
             (self.dissemination).fetch_missing(
                 &mut self.context,
@@ -277,9 +280,14 @@ impl Replica {
                 &mut self.mempool.store,
             );
         }
-        if (self.dissemination.proposer.iter()).any(|proposer| proposer.is_congested(&self.context))
-        {
-            self.mempool.load_meter.record_congestion(self.context.now);
+        if let Some(proposer) = &mut self.dissemination.proposer {
+            let is_congested = proposer.is_congested(&self.context);
+            if is_congested || self.mempool.lanes.lags_by(&self.context, LAG_TIMEOUT) {
+                proposer.pacing.record_congestion(self.context.now);
+            }
+            if is_congested {
+                self.mempool.intake.record_congestion(self.context.now);
+            }
         }
         let relieved_peers = self.dissemination.links.take_relieved_peers(&self.context);
         if !relieved_peers.is_empty() && !self.pacemaker.is_progressing(&self.context) {
@@ -287,15 +295,15 @@ impl Replica {
             self.dissemination.proposals.renew_fetches(relieved_peers);
         }
         let has_quorum = self.has_voting_quorum();
-        self.mempool
-            .poll(&mut self.context, &self.safety, has_quorum);
+        let links = &self.dissemination.links;
+        (self.mempool).poll(&mut self.context, &self.safety, links, has_quorum);
 
         let has_overdue_request = |replica: &Self| {
             let newest = replica.dissemination.proposals.get_newest();
             let proposed_height = newest.map(|stored| stored.signed.header.height);
             (replica.mempool).has_overdue_request(
                 &replica.context,
-                replica.safety.get_chain(),
+                &replica.safety,
                 proposed_height,
             )
         };
@@ -305,12 +313,13 @@ impl Replica {
         let observations = Observations {
             heard_at: self.dissemination.proposer_heard_at,
             has_overdue_request: has_overdue_request(self),
+            is_forwarding_ignored: self.mempool.is_forwarding_ignored(&self.context),
             is_proposal_early: (self.dissemination.proposals.get_newest()).is_some_and(|stored| {
                 let header = &stored.signed.header;
                 header.height.term == self.context.get_term()
                     && is_timestamp_early(header, self.context.unix_us)
             }),
-            is_saturated: self.mempool.load_meter.is_saturated(),
+            is_lagging: self.mempool.lanes.lags_by(&self.context, LAG_TIMEOUT),
             is_voting: self.safety.get_role() == Role::Voting,
             lost_nodes: self.get_lost_nodes(),
             has_quorum,
@@ -367,10 +376,12 @@ impl StateMachine for Replica {
         }
         let mut actions = Vec::new();
         self.collect_actions(&mut actions);
+        let is_progressing = self.pacemaker.is_progressing(&self.context);
         (self.mempool).finish_event(
             &mut self.context,
             self.safety.get_chain(),
-            self.builder.has_backlog,
+            &self.dissemination.links,
+            is_progressing,
         );
         self.collect_actions(&mut actions);
         actions
@@ -423,7 +434,7 @@ impl StateMachine for Replica {
             pending_request_count: self.safety.iter_pending_requests().count(),
             forwarded_request_count: self.mempool.get_submitted_count(),
             has_timed_out_request: self.mempool.has_timed_out_request(context.now),
-            load: self.mempool.load_meter.get_load(),
+            load: self.mempool.get_load(),
             evidence: context.penalties.evidence.values().cloned().collect(),
             rate_limits: self.mempool.rate_limits.get_state(context),
             counters: Counters {

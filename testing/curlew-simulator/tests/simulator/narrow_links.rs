@@ -21,6 +21,7 @@ fn start_narrow_cluster(node_count: usize, seed: u64) -> Result<(Simulator, Node
         resources: Some(Resources {
             core_count: 2.0,
             link_mbit_s: 2.0,
+            region_mbit_s: None,
             call_us: 128,
             host_node_count: 1,
             host_datagrams_per_s: 200_000.0,
@@ -165,7 +166,6 @@ fn keep_latency_promise_when_quorum_needs_long_catch_up() {
 }
 
 #[test]
-#[should_panic(expected = "overloaded links collapse")]
 fn keep_throughput_under_sustained_overload_of_links() {
     // A link carries about 580 requests/s.
     let arguments = "healthy --nodes 4 --rate 1500 --link-mbit-s 0.5 --gateways --duration-s 10";

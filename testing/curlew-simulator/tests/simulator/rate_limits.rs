@@ -90,7 +90,6 @@ fn count_decided_requests_after_shifting_partition(voter_offset: NodeIndex) -> R
 }
 
 #[test]
-#[should_panic(expected = "C12 is violated")]
 fn limit_operator_whose_request_has_votes_of_earlier_term() {
     let counts =
         [1, 2, 3].map(|offset| count_decided_requests_after_shifting_partition(offset).unwrap());
@@ -198,10 +197,7 @@ fn drop_refused_request_that_faulty_node_forwards() -> Result<()> {
         ));
     }
     let [faulty] = crate::select_others(&simulator, proposer);
-    let message = Message::Forward {
-        term_certificate: crate::certify_term(&simulator, get_term(&simulator)).to_wire(),
-        batch: BatchBody::encode([&*request]),
-    };
+    let message = Message::Forward(BatchBody::encode([&*request]));
     simulator.inject_message(faulty, curlew_types::NodeSet::from_node(proposer), &message)?;
     simulator.run_for(2 * SECOND)?;
     let table = simulator.get_status(proposer).expect("the node runs").table;

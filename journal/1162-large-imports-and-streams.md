@@ -14,7 +14,7 @@
 
 The first four together, on a busy machine, took an import from 13.4 to 9.5 s of processor time, and from 788 to 209 MiB. The others were not measured singly.
 
-`scripts/benchmark large-writes --small-nodes 4`, three alternating runs on 32 idle cores, each result compared with the expected table. `a1b4601` also has other work of the same time, such as the new failover and shared snapshots.
+`scripts/benchmark large-writes --small-nodes 4`, three alternating runs on 32 cores that ran nothing else, each result compared with the expected table. `a1b4601` also has other work of the same time, such as the new failover and shared snapshots.
 In the first run of `a1b4601` the cores waited 365 s for their host, in the second of 0.4.0 146 s, and in the others 25 to 31 s.
 
 | Seconds | 0.4.0 | `a1b4601` | Target |

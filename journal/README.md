@@ -21,6 +21,7 @@ The [manual](../README.md#manual) describes the present, and the status says wha
 | [003](003-restart-fence.md) | Acceptor rule and restart fence | In use |
 | [006](006-stream-on-the-decided-table.md) | An acceptor builds on its own decided table | In use |
 | [070](070-model-check.md) | A model check that fits in CI | In use |
+| [1020](1020-the-safety-crate.md) | The safety crate | In use |
 
 ## Proposers, timeouts and attacks
 
@@ -36,18 +37,20 @@ The [manual](../README.md#manual) describes the present, and the status says wha
 | [104](104-tick-per-host.md) | A tick that depends on how many nodes share a host | In use |
 | [160](160-liveness-review.md) | Defects found by a review of the liveness rules | Review |
 | [161](161-timeouts-on-long-links.md) | Timeouts for round trips above 180 ms | In use |
-| [231](231-faked-load.md) | A proposer can fake load | Partly replaced by [260](260-progress-design.md) |
-| [260](260-progress-design.md) | Progress from batches, announcements and one delay bound | In use |
+| [231](231-faked-load.md) | A proposer can fake load | Replaced by [260](260-progress-design.md), [1000](1000-lanes.md) |
+| [260](260-progress-design.md) | Progress from batches, announcements and one delay bound | Partly replaced by [1000](1000-lanes.md) |
 | [261](261-peak-on-one-machine.md) | What Peak load on real processes found | Measurement |
 | [262](262-peak-on-separate-machines.md) | The new protocol collapsed on 24 machines | Measurement |
-| [411](411-own-complaints-and-overload.md) | Own complaints, a decaying deadline, and overload | In use |
+| [411](411-own-complaints-and-overload.md) | Own complaints, a decaying deadline, and overload | Replaced by [1000](1000-lanes.md) |
 | [412](412-peak-under-attack-at-120-nodes.md) | The new progress rules at 120 nodes | Measurement |
 | [413](413-runs-at-16-nodes.md) | Every run of the new progress rules at 16 nodes | Measurement |
 | [472](472-slow-links-and-overload.md) | Slow links in the simulator | Withdrawn |
-| [483](483-backoff-and-slow-links.md) | When to back off, and why slow links still collapse | In use |
+| [483](483-backoff-and-slow-links.md) | When to back off, and why slow links still collapse | Replaced by [1000](1000-lanes.md) |
 | [484](484-a-flood-that-was-banned.md) | A flood that was banned at once | Measurement |
 | [485](485-runs-with-the-backlog-window.md) | Runs at 16 nodes with the backlog window | Measurement |
 | [441](441-placement-and-nodes-that-cannot-propose.md) | Placement and nodes that cannot propose | In use |
+| [1000](1000-lanes.md) | Lanes: data without the proposer | In use |
+| [1023](1023-a-flood-of-valid-requests.md) | A flood of valid requests | In use |
 
 ## Overload and admission
 
@@ -56,8 +59,8 @@ The [manual](../README.md#manual) describes the present, and the status says wha
 | [103](103-overload-on-separate-machines.md) | Overload on separate machines | Replaced by [350](350-admission-window.md) |
 | [105](105-retry-storms.md) | 20,000 signatures per second on separate machines | Replaced by [410](410-fixed-streams-and-hedges.md) |
 | [330](330-fair-server-limits.md) | Fair limits instead of fixed ones | In use |
-| [350](350-admission-window.md) | One admission window, and credit that reserves nothing | In use |
-| [410](410-fixed-streams-and-hedges.md) | Fixed streams and hedged requests | In use |
+| [350](350-admission-window.md) | One admission window, and credit that reserves nothing | Partly replaced by [1000](1000-lanes.md) |
+| [410](410-fixed-streams-and-hedges.md) | Fixed streams and hedged requests | Replaced by [1040](1040-seven-failover-rules.md) |
 | [482](482-a-backlog-that-yields.md) | A backlog that yields to new requests | Withdrawn |
 | [440](440-rate-limits-across-restarts.md) | Rate limits across restarts | In use |
 
@@ -77,6 +80,7 @@ The [manual](../README.md#manual) describes the present, and the status says wha
 | [170](170-memory-hash-and-log-review.md) | Review of the trie's memory, its hashes and the log | Review |
 | [186](186-ipv6-lookups.md) | IPv6 lookups, and the cost of a call | In use |
 | [191](191-batched-node-hashes.md) | Hashing trie nodes in batches | Partly replaced by [212](212-two-optimizations-removed.md) |
+| [1080](1080-origins.md) | Origins, leases and drains | In use |
 
 ## Cryptography and credentials
 
@@ -87,12 +91,13 @@ The [manual](../README.md#manual) describes the present, and the status says wha
 | [022](022-cluster-file-checks.md) | Who checks proofs of possession | In use |
 | [023](023-request-encoding.md) | Request encoding | In use |
 | [032](032-credentials.md) | TLS identities and revocation | In use |
-| [114](114-operator-signatures.md) | The cost of one signature per update | In use |
+| [114](114-operator-signatures.md) | The cost of one signature per update | Partly replaced by [1060](1060-signatures-with-ifma.md) |
 | [210](210-cryptography-review.md) | Review of the cryptographic assumptions | Review |
 | [371](371-prepared-keys.md) | Decompress operators' keys once | Withdrawn |
 | [480](480-node-cpu-at-peak.md) | A node's processor time at Peak | Measurement |
 | [481](481-cost-of-the-load.md) | What the load costs at Peak | Measurement |
 | [395](395-route-types-and-policy-encoding.md) | Route types and policy without changing existing bytes | In use |
+| [1060](1060-signatures-with-ifma.md) | Signatures with AVX-512 IFMA | In use |
 
 ## Transport between nodes
 
@@ -103,7 +108,8 @@ The [manual](../README.md#manual) describes the present, and the status says wha
 | [046](046-peer-memory-bounds.md) | Bound real memory, and overcommit flow-control windows | In use |
 | [047](047-event-scheduling.md) | Scheduling peers on the protocol thread | In use |
 | [048](048-mesh-wake-ups.md) | Packets and wake-ups per small message | In use |
-| [372](372-congestion-control.md) | Congestion control without slow start | In use |
+| [372](372-congestion-control.md) | Congestion control without slow start | Partly replaced by [1061](1061-the-mesh-against-quinn.md) |
+| [1061](1061-the-mesh-against-quinn.md) | The mesh against quinn's source | In use |
 
 ## Storage
 
@@ -112,6 +118,7 @@ The [manual](../README.md#manual) describes the present, and the status says wha
 | [053](053-log-format.md) | The log: one frame per sync, in two reused files | In use |
 | [054](054-fuzzy-snapshots.md) | Fuzzy snapshots and the log limit | In use |
 | [113](113-snapshot-and-log-cost.md) | The CPU cost of snapshots and the log | In use |
+| [1063](1063-building-the-table-once.md) | Building the table once in a restart | In use |
 
 ## Catch-up
 
@@ -134,13 +141,16 @@ The [manual](../README.md#manual) describes the present, and the status says wha
 | [080](080-beacon-shares-in-the-cluster-file.md) | Beacon shares travel inside the cluster file | In use |
 | [081](081-epoch-handover.md) | An epoch change moves a delta, not a table | In use |
 | [082](082-following-the-chain.md) | How clients, relays and nodes learn of an epoch | In use |
-| [083](083-tombstone-collection.md) | Readers discard their table at a tombstone collection | In use |
+| [083](083-tombstone-collection.md) | Readers discard their table at a tombstone collection | Partly replaced by [1124](1124-a-lagging-tombstone-collection.md) |
 | [084](084-seal-checks.md) | Testing the seal rules | In use |
 | [095](095-one-cluster-file-per-epoch.md) | One cluster file per epoch | In use |
 | [130](130-fetching-the-starting-table.md) | Every honest member can start a new epoch | In use |
-| [131](131-epoch-change-under-replay.md) | The commit gap of an epoch change, over the wide area | Measurement |
+| [131](131-epoch-change-under-replay.md) | The commit gap of an epoch change, over the wide area | Partly replaced by [1123](1123-connections-that-outlive-an-epoch.md) |
 | [132](132-epochs-in-the-model-and-simulator.md) | Epoch changes in the model check and the simulator | In use |
 | [211](211-proving-the-starting-root.md) | Signers verify the starting root | In use |
+| [1120](1120-the-receipt-delay-counts-from-the-heal.md) | The receipt delay counts from the heal | In use |
+| [1123](1123-connections-that-outlive-an-epoch.md) | Connections that outlive an epoch | In use |
+| [1124](1124-a-lagging-tombstone-collection.md) | A lagging tombstone collection | In use |
 
 ## Clients
 
@@ -148,14 +158,20 @@ The [manual](../README.md#manual) describes the present, and the status says wha
 | --- | --- | --- |
 | [030](030-client-failover.md) | Client failover without a retry storm | Replaced by [410](410-fixed-streams-and-hedges.md) |
 | [031](031-client-height-floor.md) | The height that a client must not go below | In use |
-| [086](086-python-client.md) | A second client, from the documents alone | In use |
+| [086](086-python-client.md) | A second client, from the documents alone | Partly replaced by [1140](1140-python-binds-the-rust-client.md) |
 | [310](310-fresh-reads.md) | Fresh reads | In use |
 | [311](311-undecided-writes.md) | Cancelling an undecided write | In use |
-| [430](430-the-time-of-a-write.md) | Where a writer takes the time from | In use |
+| [430](430-the-time-of-a-write.md) | Where a writer takes the time from | Partly replaced by [1042](1042-a-command-overlaps-its-clock-comparison.md) |
 | [431](431-rank-at-issue.md) | Ranking a change by the instant of its issue | In use |
 | [432](432-writes-on-a-full-disk-or-table.md) | Writes with a full disk, a full table or a blocked pipe | In use |
-| [321](321-python-client-follows-the-table.md) | The Python client: hostile replies, epochs and the whole table | In use |
+| [321](321-python-client-follows-the-table.md) | The Python client: hostile replies, epochs and the whole table | Replaced by [1140](1140-python-binds-the-rust-client.md) |
 | [351](351-stream-failover.md) | Failover of a stream | Replaced by [410](410-fixed-streams-and-hedges.md) |
+| [1040](1040-seven-failover-rules.md) | Failover on nine streams | In use |
+| [1041](1041-timeouts-on-a-slow-link.md) | Timeouts on a slow link | In use |
+| [1042](1042-a-command-overlaps-its-clock-comparison.md) | A command overlaps its clock comparison with its write | In use |
+| [1043](1043-the-clients-processor-time.md) | The client's processor time | Measurement |
+| [1140](1140-python-binds-the-rust-client.md) | The Python client binds the Rust one | In use |
+| [1141](1141-fork-with-rust-threads.md) | `fork` with Rust threads | In use |
 
 ## Import, export, BGP and history
 
@@ -175,6 +191,7 @@ The [manual](../README.md#manual) describes the present, and the status says wha
 | [460](460-version-tags-for-imported-routes.md) | Showing in the table that a route is imported | In use |
 | [385](385-archive-and-revert.md) | The archive, and what a revert restores | In use |
 | [433](433-commands-that-destroyed-routes.md) | Commands that took missing data for absent routes | In use |
+| [1162](1162-large-imports-and-streams.md) | Large imports and streams | In use |
 
 ## Relays and subscriptions
 
@@ -182,14 +199,17 @@ The [manual](../README.md#manual) describes the present, and the status says wha
 | --- | --- | --- |
 | [035](035-delta-fan-out.md) | Fan-out without queues | In use |
 | [036](036-follower-failover.md) | When a relay leaves its source, and how it loads a table | In use |
-| [037](037-relay-storage.md) | The relay syncs before it serves | In use |
+| [037](037-relay-storage.md) | The relay syncs before it serves | Partly replaced by [1102](1102-pacing-and-relay-trees.md) |
 | [039](039-reconnect-storms.md) | A reconnect storm did not converge | In use |
 | [043](043-followers-under-overload.md) | Followers left working connections under overload | In use |
-| [122](122-relay-latency.md) | From a certificate to a relay | In use |
+| [122](122-relay-latency.md) | From a certificate to a relay | Partly replaced by [1102](1102-pacing-and-relay-trees.md) |
 | [171](171-review-of-readers.md) | Review of catch-up, followers, kernel routes and the handover | Review |
 | [303](303-relay-rollback-and-age.md) | A relay's rollback and age | In use |
-| [332](332-releasing-every-view.md) | Releasing every view | In use |
+| [332](332-releasing-every-view.md) | Releasing every view | Partly replaced by [1102](1102-pacing-and-relay-trees.md) |
 | [370](370-decoded-delta-size.md) | Limit what a delta decodes to | In use |
+| [1100](1100-shared-snapshots.md) | Transfers share one encoded table | In use |
+| [1101](1101-delivery-confirmation.md) | Delivery confirmation | In use |
+| [1102](1102-pacing-and-relay-trees.md) | Pacing, and views in a relay tree | In use |
 
 ## Kernel routes
 
@@ -204,6 +224,7 @@ The [manual](../README.md#manual) describes the present, and the status says wha
 | [396](396-weights-and-backups-in-the-kernel.md) | Weights and backups in the kernel | In use |
 | [442](442-failed-gateways.md) | Gateways that answer no neighbor request | In use |
 | [443](443-sharing-the-kernel.md) | Sharing the kernel with daemons and policy rules | In use |
+| [1103](1103-kernel-audits.md) | The kernel table: audits, the backlog and drains | In use |
 
 ## Operation
 
@@ -212,8 +233,10 @@ The [manual](../README.md#manual) describes the present, and the status says wha
 | [091](091-debian-package.md) | The Debian package | In use |
 | [133](133-following-the-manual.md) | Following the manual with real tools | Review |
 | [240](240-runbooks-in-sequence.md) | Following the runbooks in sequence | Review |
-| [331](331-counting-voters.md) | Counting voters, not reachable nodes | In use |
+| [331](331-counting-voters.md) | Counting voters, not reachable nodes | Partly replaced by [1121](1121-one-reason-for-not-voting.md) |
 | [444](444-readiness-that-predicts-writes.md) | Readiness that predicts writes | In use |
+| [1121](1121-one-reason-for-not-voting.md) | One reason for not voting | In use |
+| [1122](1122-one-command-per-change.md) | One command per routine change | In use |
 
 ## Performance
 
@@ -228,7 +251,8 @@ The [manual](../README.md#manual) describes the present, and the status says wha
 | [185](185-calls-in-the-connection-task.md) | Calls in the connection's task | In use |
 | [190](190-highest-rate.md) | 400,000 updates per second | In use |
 | [212](212-two-optimizations-removed.md) | Two optimizations removed | In use |
-| [1060](1060-signatures-with-ifma.md) | Signatures with AVX-512 IFMA | In use |
+| [1062](1062-the-ingress-without-a-batch-timer.md) | The ingress without a batch timer | In use |
+| [1160](1160-where-the-time-goes.md) | Where the time goes at full size | Measurement |
 
 ## Simulator, testnet and replay
 
@@ -247,6 +271,9 @@ The [manual](../README.md#manual) describes the present, and the status says wha
 | [362](362-what-the-simulator-found.md) | What the simulator found in the new protocol | Measurement |
 | [450](450-the-real-dispatcher-in-the-simulator.md) | The real dispatcher in the simulator | In use |
 | [451](451-faulty-successors-and-new-attackers.md) | Faulty successors, and attackers for hedges and deadlines | In use |
+| [1021](1021-the-table-of-loads.md) | The table of loads | Measurement |
+| [1022](1022-attacks-on-lanes.md) | Attacks on lanes | Review |
+| [1161](1161-tests-side-by-side.md) | Tests side by side | In use |
 
 ## Audits and reviews of tests
 
@@ -267,6 +294,7 @@ The [manual](../README.md#manual) describes the present, and the status says wha
 | [403](403-resubmitting-after-an-ingress-restart.md) | Resubmitting after an ingress restart | In use |
 | [461](461-second-reading-of-the-gateway.md) | A second reading of the gateway and the writers | Review |
 | [470](470-elections-while-nodes-restart.md) | Elections while nodes restart | In use |
+| [1163](1163-second-reading.md) | Second reading of the tests that the redesigns changed | Review |
 
 ## Bugs
 

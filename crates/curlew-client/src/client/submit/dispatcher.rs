@@ -219,7 +219,11 @@ impl Dispatcher {
             self.requests.mark_all_ready();
         }
         let cost = attempt.request.get_cost();
+        self.set.streams[index].forwarded_at.take_if(|_| !is_late);
         if is_late {
+            if attempt.is_first && !pending.is_hedged && !attempt.is_lost {
+                self.set.streams[index].forwarded_at = Some(now);
+            }
             self.backlog_budget += cost / BACKLOG_DIVISOR;
         } else {
             self.backlog_budget += 2 * cost;
@@ -676,7 +680,14 @@ impl Dispatcher {
             let index = self.set.select_next_probed(operator, now, |set, index| {
                 set.get_region(index) != region && !set.selector.is_failing(index)
             })?;
-            self.next_probe_at = now + SWEEP_INTERVAL;
+            // Spreading all requests of a stream that is only slow would add latency and messages.
+            let is_slow = self.set.streams[best].is_forwarding(now);
+            self.next_probe_at = now
+                + if is_slow {
+                    HEDGE_TIMEOUT
+                } else {
+                    SWEEP_INTERVAL
+                };
             return Some(index);
         }
         self.set.select_challenger(operator, now)

@@ -31,7 +31,8 @@ The simulator's nodes are equally fast and share no cores. Real hosts showed wha
 On the saturated host, 10,000 to 30,000 requests/s took lanes throughout. A lane costs more messages than a forward, so a cluster that is short of processor time and moves there stays there. At full size,
 terms ended 0.7 s apart on `a request is overdue`: no new proposer joined its backlog within 5 Δ. The guess that a quorum's reports bound the proposer's work was wrong: they cover verification, and not the join.
 
-So the forward timeout now follows the measured delay, the proposer's window keeps its minimum unless links are full or lanes lag, and a node gives its own lane 10 Δ while its timers are late or the load is far above the peak.
+So the forward timeout now follows the measured delay, the proposer's window keeps its minimum unless links are full or lanes lag, and a node gives its own lane 10 Δ while its timers are late. It does that too while the load is far above the peak.
+With the first three of those changes (`472e8ac`), full size gave a p99 of 504 ms at Peak, and no term change under Bulk. The other operators' window was 1.2 s, but 7.5 s in the rewriting client's region, and 750,000 updates of the rewrite still failed.
 The proposer's smallest window holds 0.5 s of the peak, and a hedge of a proposed request is not sent again: `half-cores` on 8 simulated nodes went from 1,562-1,998 ms to 1,310-1,342 over three seeds.
 A forward window with a target of 10 Δ made that worse (1,428-2,648 ms, with term changes), and was dropped.
 

@@ -30,5 +30,16 @@ Without any fault, p99 was 500 to 700 ms there, against about 300 on a quiet mac
 
 No update failed. A run with 1,000 clients at 2,000 requests/s failed 9,604 updates, but that machine had a p99 of 1.6 to 2.6 s before the change began. The collection beside it could not reach the nodes, and sealed none.
 
+**With 1,000 clients** and 2 million prefixes: `61d0c15` without link-time optimization, 16 nodes on 32 vCPUs of AMD EPYC, 0.1 to 1.1% steal, one run each. No update failed, and no promise from P1 to P4 was violated.
+
+| Seed | Requests/s | `epoch`, window in ms | `collect-tombstones` | p99 of the seconds before the first seal |
+| --- | --- | --- | --- | --- |
+| 1121 | 20,000 | 4,243 | 4,284 | 470 to 2,400 |
+| 1123 | 20,000 | 2,363 | 2,687 | 520 to 880 |
+| 1122 | 10,000 | 1,349 | 1,548 | 280 to 400 |
+
+At 10,000/s, nodes enter the epoch 0.39 to 0.57 s after the seal, also with a collection, and its first term at 0.8 s. At Peak that machine is slow before the change. The backlog then takes 4 s or more to drain,
+with 33,000 to 53,000 hedges per second, and a collection's entry took up to 1.3 s. So Peak still misses the promised 2 s.
+
 **The window of 1 s is not reached.** The coordinator's two round trips take half a second, and the first election 0.4 s more. Next: the vote above, then sending the starting table together with the file,
 which needs another answer to the model's rule that a quorum stores it first.

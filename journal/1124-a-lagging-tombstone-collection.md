@@ -25,4 +25,4 @@ So the epoch's first change holds such tombstones.
 **What the test found.** Only a test with a real archiver showed that the follower reported the view after a collection as a transfer. The archive marked a gap, and relays below another downloaded the table.
 Passing the change on then needed care in the relay's log, which would have stored a tombstone that the view lacks.
 
-`matrix collect-tombstones` measures it. The three savings in the pause were not measured one by one.
+[1123](1123-connections-that-outlive-an-epoch.md) has the figures of `matrix collect-tombstones`. The three savings in the pause were not measured one by one.

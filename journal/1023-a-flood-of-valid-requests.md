@@ -31,3 +31,5 @@ With 16 nodes of two cores at 8,000 requests/s, the last variant had a window of
 own `collude`, which could not flood lanes. Requests are refused for 8 s there, probably while the windows of the remaining ingress nodes grow.
 A busy operator that floods an honest ingress slows that node's whole lane. Twenty or more colluding operators, each below 2,000 requests/s, are not busy. Neither are replays of many honest operators' requests. Both get only the fair queues.
 One honest operator above 30,000 requests/s gains 5% per second.
+
+Counting a busy operator's updates in the throttle as well (`f67ebbd`) lowered the window of a simulated rewrite on 16 nodes of 1.3 cores only from 2,818 to 2,128 ms. It is not in the product.

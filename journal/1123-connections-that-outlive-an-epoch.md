@@ -15,7 +15,7 @@ A late call could now have written a boot nonce after that removal, so a lock en
 **Two costs that appeared by reading the path.** All streams of a client announce the epoch together, and each started a download of the file: now one does, and another after 200 ms.
 Storing the file parsed those of all earlier epochs, in the pause: now it only checks that they exist. Neither was measured alone.
 
-**Not in the product: a vote for term 1 at the epoch's start.** The first election waits for a heartbeat, its acknowledgment and the complaints. A vote in the first heartbeat gave windows of 1,524, 1,360, 1,278 and 1,312 ms in
+**Not in the product: a vote for term 1 at the epoch's start (`4bdabe2`).** The first election waits for a heartbeat, its acknowledgment and the complaints. A vote in the first heartbeat gave windows of 1,524, 1,360, 1,278 and 1,312 ms in
 `simulate-load epoch --nodes 16 --rate 2000 --duration-s 9` with seeds 1 to 4, against 1,474, 1,562, 1,482 and 1,422. The simulator still restarts the processes at an epoch change, so it overstates both.
 
 **Measured** with `matrix epoch --rate 200 --prefixes 5000 --clients per-region` on 16 nodes, alternating, on 32 busy cores. The later program is a development build with the new client failover too.

@@ -30,6 +30,9 @@ use crate::{Error, Result};
 /// Pause before the next attempt to store files in a cache.
 const STORE_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
+/// A fetch of an announced epoch waits this long for another, whose server may be slow or faulty.
+const FETCH_HEDGE_DELAY: Duration = Duration::from_millis(200);
+
 /// What follows a failure to store a file, instead of an error.
 #[derive(Debug)]
 enum FailurePolicy {
@@ -47,6 +50,8 @@ pub struct ClusterChain {
     /// Locked while a file is added.
     directory: Arc<Mutex<Option<PathBuf>>>,
     failure_policy: Arc<OnceLock<FailurePolicy>>,
+    /// Held by the first of concurrent calls of [`Self::fetch_epoch`].
+    fetch_turn: Arc<tokio::sync::Mutex<()>>,
     created_at: Instant,
     /// When each epoch was added that is later than those of `created_at`.
     learned_at: Arc<Mutex<BTreeMap<u64, Instant>>>,
@@ -59,6 +64,7 @@ impl ClusterChain {
             newest: watch::Sender::new(cluster),
             directory: Arc::default(),
             failure_policy: Arc::default(),
+            fetch_turn: Arc::default(),
             created_at: Instant::now(),
             learned_at: Arc::default(),
         }
@@ -195,7 +201,7 @@ impl ClusterChain {
                 return Ok(());
             };
             if let Some(directory) = &*directory
-                && let Err(error) = save_files(&next, directory)
+                && let Err(error) = save_added_files(&current, &next, directory)
             {
                 match chain.failure_policy.get() {
                     None => return Err(error.into()),
@@ -265,6 +271,17 @@ impl ClusterChain {
         }
     }
 
+    /// Like [`Self::fetch_later_files`], from a server that has announced `epoch`. Every connection
+    /// brings that news at about the same time, so concurrent callers share one download.
+    pub(crate) async fn fetch_epoch(&self, epoch: u64, channel: Channel) -> Result<(), Status> {
+        let _turn = tokio::select! {
+            biased;
+            () = self.wait_for_epoch_after(epoch.saturating_sub(1)) => return Ok(()),
+            turn = tokio::time::timeout(FETCH_HEDGE_DELAY, self.fetch_turn.lock()) => turn,
+        };
+        self.fetch_later_files(channel).await
+    }
+
     async fn add_bytes(&self, bytes: &[u8]) -> Result<(), Status> {
         let file = borsh::from_slice(bytes).map_err(|error| {
             Status::invalid_argument(format!("cluster_file is malformed: {error}"))
@@ -309,14 +326,39 @@ impl ClusterFiles for ClusterChain {
 
 /// Writes the files of `cluster`'s epochs that `directory` lacks or holds damaged.
 pub fn save_files(cluster: &Cluster, directory: &Path) -> std::io::Result<()> {
-    files::create_directory(directory)?;
-    let cluster_id = cluster.get_file().cluster_id;
-    let is_missing = |cluster: &&Cluster| {
-        read_file(directory, cluster_id, cluster.get_epoch()).as_ref() != Some(cluster.get_file())
+    save_epochs(cluster.iter_epochs(), directory)
+}
+
+/// Like [`save_files`], but reads no stored file of `current`. Writes pause meanwhile, and a chain
+/// can have thousands.
+fn save_added_files(current: &Cluster, next: &Cluster, directory: &Path) -> std::io::Result<()> {
+    let known_epochs = get_oldest_file(current).epoch..=current.get_epoch();
+    let is_stored = |cluster: &Cluster| {
+        let paths = get_file_paths(
+            directory,
+            cluster.get_file().cluster_id,
+            cluster.get_epoch(),
+        );
+        known_epochs.contains(&cluster.get_epoch()) && paths.iter().any(|path| path.exists())
     };
-    let missing: Vec<_> = cluster.iter_epochs().filter(is_missing).collect();
-    for cluster in missing.into_iter().rev() {
-        let epoch = cluster.get_epoch();
+    save_epochs(
+        next.iter_epochs().filter(|cluster| !is_stored(cluster)),
+        directory,
+    )
+}
+
+/// `epochs` are in descending order.
+fn save_epochs<'a>(
+    epochs: impl Iterator<Item = &'a Cluster>,
+    directory: &Path,
+) -> std::io::Result<()> {
+    files::create_directory(directory)?;
+    let is_missing = |cluster: &&Cluster| {
+        let file = cluster.get_file();
+        read_file(directory, file.cluster_id, file.epoch).as_ref() != Some(file)
+    };
+    for cluster in Vec::from_iter(epochs.filter(is_missing)).into_iter().rev() {
+        let (cluster_id, epoch) = (cluster.get_file().cluster_id, cluster.get_epoch());
         let [path, _] = get_file_paths(directory, cluster_id, epoch);
         if let Some((other, text)) = read_toml(&path)
             && other.cluster_id != cluster_id

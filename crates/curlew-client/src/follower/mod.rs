@@ -95,7 +95,7 @@ impl FollowerConfig {
         if epoch <= chain.get_newest().get_epoch() {
             return Ok(());
         }
-        let result = timeout(PROBE_TIMEOUT, chain.fetch_later_files(channel.clone())).await;
+        let result = timeout(PROBE_TIMEOUT, chain.fetch_epoch(epoch, channel.clone())).await;
         result.map_err(|_| {
             let message = format!("no cluster file within {PROBE_TIMEOUT:?}");
             NodeFailure::new(FailureKind::Unreachable, message)

@@ -228,7 +228,7 @@ impl Driver {
             let (chain, channel) = (chain.clone(), stream.channel.clone());
             self.start_task(async move {
                 if let Ok(channel) = channel.await {
-                    chain.fetch_later_files(channel).await.ok();
+                    chain.fetch_epoch(epoch, channel).await.ok();
                 }
                 Completion::None
             });

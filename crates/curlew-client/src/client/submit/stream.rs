@@ -136,7 +136,7 @@ pub async fn verify_receipts(
         borsh::from_slice(&certificate).map_err(NodeFailure::from_invalid_response)?;
     let chain = connector.get_chain();
     if wire.header.height.epoch > chain.get_newest().get_epoch() {
-        Box::pin(chain.fetch_later_files(channel.await?)).await?;
+        Box::pin(chain.fetch_epoch(wire.header.height.epoch, channel.await?)).await?;
     }
     let cluster = chain.get_newest();
     let certificate = (connector.certificates.verify_certificate(wire, &cluster)).await?;

@@ -241,6 +241,12 @@ impl Pacemaker {
         (self.elections).add_supporter(context, node, term, HEARTBEAT_INTERVAL * 23 / 10);
     }
 
+    /// Votes for term 1 without waiting for complaints, so that the first heartbeats elect its proposer.
+    pub fn vote_for_first_term(&mut self, context: &Context) {
+        let vote = TermVote::sign(&context.cluster, 1, context.node, &*context.signer);
+        self.elections.add_vote(context, vote);
+    }
+
     pub fn handle_vote(&mut self, context: &Context, vote: TermVote) {
         self.elections.add_vote(context, vote);
     }

@@ -85,6 +85,7 @@ impl Replica {
     /// process the cluster file names: no earlier process can have voted in this epoch.
     pub fn skip_fence(&mut self) {
         self.safety.skip_fence(&self.context.lend_to_safety());
+        self.pacemaker.vote_for_first_term(&self.context);
     }
 
     fn dispatch_event(&mut self, event: Event) {

@@ -25,6 +25,13 @@ const GROWTH_FACTOR: f64 = 1.05;
 /// A node also verifies what a quorum has reported, so a source can exceed its limit for long.
 const MAX_BLOCK_DURATION: Duration = Duration::from_secs(10);
 
+/// A request counts once more for this many updates.
+const UPDATES_PER_REQUEST: usize = 24;
+
+fn compute_weight(request: &Request) -> usize {
+    1 + request.get_update_count() / UPDATES_PER_REQUEST
+}
+
 /// A moving average of the requests per second, over about `LAG_TIMEOUT`.
 #[derive(Default)]
 struct Rate(f64);
@@ -94,7 +101,7 @@ impl Throttle {
                 .operators
                 .entry(request.get_author())
                 .or_insert_with(build_bucket))
-            .try_take(1, now)
+            .try_take(compute_weight(request), now)
     }
 
     fn count_blocked(&self, time: Duration) -> usize {
@@ -110,14 +117,16 @@ impl Throttle {
         now: Duration,
     ) {
         let requests = batch.get_requests();
+        let weight: usize = requests.iter().map(compute_weight).sum();
         let Some(source) = source else {
-            return self.other_rate.add_requests(requests.len());
+            return self.other_rate.add_requests(weight);
         };
         let busy_count = (requests
             .iter()
             .filter(|request| self.charge_operator(request, decided, now)))
-        .count();
-        self.other_rate.add_requests(requests.len() - busy_count);
+        .map(compute_weight)
+        .sum::<usize>();
+        self.other_rate.add_requests(weight - busy_count);
         if busy_count > 0 {
             self.busy_rate.add_requests(busy_count);
             let source_count = self.count_blocked(now.saturating_sub(LAG_TIMEOUT))

@@ -77,3 +77,5 @@ The chosen variant gains less than a plain sleep, but it never delays a send, an
 
 Two ideas were dropped. The last row shows that putting several messages into one stream would gain 5% at most, since they already share a packet. And `sendmmsg` took 3.6 µs per datagram in a C program, against
 4.6 for `sendmsg`: 0.005 cores at this rate, for which we would have to replace `quinn-udp`'s send path.
+
+**Open.** `back_off_behind_policer` is not deterministic, since QUIC draws its own random numbers. In 7 of 1,000 runs a connection got less than three quarters of the policed rate. The test is unchanged.

@@ -5,7 +5,7 @@
 | Option | Result |
 | --- | --- |
 | One cargo-nextest run of everything, 24 tests at a time, on a machine that also compiled | 7 minutes without the build. A replay failed 790 updates, beside simulations at the same priority. |
-| **Two nextest runs, pytest and clippy at once; computations and clippy at nice 19** | Chosen. 363 s after the build, for 1,195 Rust and 220 Python tests. |
+| **Two nextest runs, pytest and clippy at once; computations and clippy at nice 19** | Chosen. 363 s after the build, for 1,195 Rust and 220 Python tests. 504 s in a fresh clone with its build, beside another run of the simulator's tests. |
 
 The first run summed to about 7,000 s of tests: 2,900 s in those that start testnets, and 1,800 s in the simulator, the model check and catch-up's simulations.
 

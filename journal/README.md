@@ -253,6 +253,7 @@ The [manual](../README.md#manual) describes the present, and the status says wha
 | [212](212-two-optimizations-removed.md) | Two optimizations removed | In use |
 | [1062](1062-the-ingress-without-a-batch-timer.md) | The ingress without a batch timer | In use |
 | [1160](1160-where-the-time-goes.md) | Where the time goes at full size | Measurement |
+| [1164](1164-peak-on-one-machine-with-lanes.md) | Peak on one machine is slower with lanes (open) | Measurement |
 
 ## Simulator, testnet and replay
 

@@ -148,3 +148,9 @@ pub fn get_repair_rate(cluster: &Cluster) -> usize {
 pub fn get_nack_bytes(cluster: &Cluster) -> usize {
     (get_repair_rate(cluster) as f64 * RETRY_TIMEOUT.as_secs_f64()) as usize
 }
+
+/// An experiment: the forward timeout's extra margin in ms, the forward window's factor, and the lag in ms that slows the tick.
+pub static EXPERIMENT: std::sync::LazyLock<Vec<u64>> = std::sync::LazyLock::new(|| {
+    let text = std::env::var("EXPERIMENT").unwrap_or("0,1,300".into());
+    text.split(',').map(|value| value.parse().unwrap()).collect()
+});

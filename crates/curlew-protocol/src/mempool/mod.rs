@@ -84,7 +84,7 @@ pub(crate) struct Mempool {
 /// node's receipts, or of an equal share of the peak.
 fn compute_min_windows(cluster: &Cluster, receipt_bytes_per_second: usize) -> (usize, usize) {
     let rate = receipt_bytes_per_second.max(PEAK_BYTES_PER_SECOND / cluster.get_node_count());
-    (rate / 2, rate)
+    (receipt_bytes_per_second.max(crate::tuning::EXPERIMENT[1] as usize * PEAK_BYTES_PER_SECOND / cluster.get_node_count()) / 2, rate)
 }
 
 impl Mempool {
@@ -338,7 +338,7 @@ impl Mempool {
         has_quorum: bool,
     ) {
         if let Some(proposer) = context.get_proposer() {
-            let delay = links.estimate_round_trip(proposer) + get_min_tick(&context.cluster);
+            let delay = links.estimate_round_trip(proposer) + get_min_tick(&context.cluster) + Duration::from_millis(crate::tuning::EXPERIMENT[0]);
             let (tracker, table) = (&self.ingress.tracker, chain.get_tip_table());
             let late = (self.forwarder).take_late_requests(context, tracker, table, delay);
             self.writer.add_late_requests(late);

@@ -282,7 +282,7 @@ impl Replica {
         }
         if let Some(proposer) = &mut self.dissemination.proposer {
             let is_congested = proposer.is_congested(&self.context);
-            if is_congested || self.mempool.lanes.lags_by(&self.context, LAG_TIMEOUT) {
+            if is_congested || self.mempool.lanes.lags_by(&self.context, std::time::Duration::from_millis(crate::tuning::EXPERIMENT[2])) {
                 proposer.pacing.record_congestion(self.context.now);
             }
             if is_congested {

@@ -36,6 +36,14 @@ and the lowest are those in which no request takes a lane. Admission to proposal
 The order follows the steal as well as the settings, so these runs decide nothing, and no setting reached 0.4.0. The fifth also failed three simulator tests, among them
 `keep_latency_promise_with_half_of_the_cores` at 2,032 ms. Nothing was changed.
 
-On a machine with IFMA and 30% steal, single runs with 300,000 prefixes gave 1,224 ms for 0.4.0 and 1,395 for `472e8ac`. An idle machine with IFMA, which halves a node's largest cost, has not been measured.
+On a machine with IFMA and 30% steal, single runs with 300,000 prefixes gave 1,224 ms for 0.4.0 and 1,395 for `472e8ac`. With 2 million prefixes, three alternating runs there followed the steal, and the last shows that the new code still collapses without processor time:
+
+| 0.4.0: p99 ms; failed updates; steal | `7e0a462` |
+| --- | --- |
+| 1,095; 0; 12% | 608; 0; 13% |
+| 474; 0; 5% | 1,267; 0; 18% |
+| 2,513; 2; 25% | Over 10 s; 5,079; 35% |
+
+An idle machine with IFMA, which halves a node's largest cost, has not been measured.
 
 **Next.** This machine has so little spare time that any added work becomes latency. So first remove work: copies of late requests, the ingress's small batches, and the messages of a lane. Then repeat this experiment, three runs each.

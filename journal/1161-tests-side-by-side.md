@@ -13,3 +13,6 @@ nextest runs each test in its own process, so a mutex no longer limits the repla
 Clippy has its own target directory, since it would otherwise wait for the build directory's lock.
 
 **Limit.** Priorities order only this command's jobs. With a load average of 400 from other programs, four replays failed, since they require that no update fails.
+
+**Wrong guess:** that priorities protect the replays. With the host taking a fifth of the time, two of five full runs each failed one replay of 16 nodes, the second with fewer tests beside it.
+They now run after all other jobs, with their limits unchanged.

@@ -121,6 +121,12 @@ impl Process {
 impl Simulator {
     /// Starts `index` unless it is running. It stays stopped if its disk fails during recovery.
     pub(super) fn start_process(&mut self, index: ProcessIndex) -> Result<()> {
+        let queues = (self.config.resources).map(|_| {
+            Queues::new(
+                self.config.node_count,
+                self.build_steal_schedule(index.into()),
+            )
+        });
         let process = &mut self.processes[usize::from(index)];
         if process.running.is_some() {
             return Ok(());
@@ -171,10 +177,7 @@ impl Simulator {
         };
         process.running = Some(Running {
             machine,
-            queues: self
-                .config
-                .resources
-                .map(|_| Queues::new(self.config.node_count)),
+            queues,
             admission: Admission::new(self.config.node_count),
             permits: HashMap::new(),
             storage,

@@ -13,9 +13,10 @@ use super::client::{Client, Submission};
 use super::streams::Streams;
 use super::timers::{STEP, Timers};
 use crate::Simulator;
+use crate::resources::StealSchedule;
 
-#[derive(Clone, Default)]
 struct Machine {
+    steal: StealSchedule,
     /// The indexes of the clients that wait for a core.
     run_queue: VecDeque<usize>,
     /// The processor time that earlier polls still need.
@@ -57,11 +58,16 @@ impl Clients {
             is_queued: false,
             wake_at: None,
         };
+        let build_machine = |region| Machine {
+            steal: simulator.build_steal_schedule(cluster.get_node_count() + region),
+            run_queue: VecDeque::new(),
+            backlog: Duration::ZERO,
+        };
         Ok(Self {
             core_count,
             hedged_count: 0,
             streams: Streams::default(),
-            machines: vec![Machine::default(); cluster.get_region_count()],
+            machines: Vec::from_iter((0..cluster.get_region_count()).map(build_machine)),
             tasks: locations.iter().enumerate().map(build_task).collect(),
             timers: Timers::default(),
         })
@@ -92,6 +98,9 @@ impl Clients {
         }
         let capacity = STEP.mul_f64(self.core_count);
         for machine in &mut self.machines {
+            if machine.steal.is_stolen(now) {
+                continue;
+            }
             while machine.backlog < capacity
                 && let Some(index) = machine.run_queue.pop_front()
             {

@@ -4,6 +4,7 @@ pub(super) mod costs;
 mod hosts;
 mod processor;
 mod send_queue;
+mod steal;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -19,6 +20,7 @@ use self::hosts::MAX_HOST_BACKLOG;
 pub(super) use self::processor::Pool;
 use self::processor::Processor;
 use self::send_queue::{Bottleneck, LinkLimits, POLL_INTERVAL, SendQueue};
+pub(super) use self::steal::StealSchedule;
 use super::engine::Task;
 use super::{ProcessIndex, Simulator};
 
@@ -53,6 +55,9 @@ pub struct Resources {
     /// Datagrams that a host can send or receive per second
     #[arg(long, value_name = "N", default_value_t = 200_000.0, value_parser = parse_capacity)]
     pub host_datagrams_per_s: f64,
+    /// Time that the worst machine loses in bursts. The median one loses a fifth of that
+    #[arg(long, value_name = "N", default_value_t = 0, value_parser = clap::value_parser!(u8).range(..100))]
+    pub steal_percent: u8,
 }
 
 pub(super) fn parse_capacity(text: &str) -> Result<f64> {
@@ -64,6 +69,7 @@ pub(super) fn parse_capacity(text: &str) -> Result<f64> {
 /// The queues of one running process.
 pub(super) struct Queues {
     processor: Processor<Task>,
+    steal: StealSchedule,
     /// The time of the earliest scheduled `Task::PollProcessor`.
     poll_at: Option<Duration>,
     inbox: Inbox,
@@ -77,9 +83,10 @@ pub(super) struct Queues {
 }
 
 impl Queues {
-    pub fn new(node_count: usize) -> Self {
+    pub fn new(node_count: usize, steal: StealSchedule) -> Self {
         Self {
             processor: Processor::new(),
+            steal,
             poll_at: None,
             inbox: Inbox::new(node_count),
             is_protocol_busy: false,
@@ -89,6 +96,17 @@ impl Queues {
             congested_peers: Default::default(),
             send_queues: BTreeMap::new(),
         }
+    }
+
+    /// Returns the time of the next completion, or of an earlier start or end of stolen time.
+    fn assign_cores(&mut self, core_count: f64, now: Duration) -> Option<Duration> {
+        let burst = self.steal.find_burst(now);
+        if let Some(burst) = burst.as_ref().filter(|burst| burst.contains(&now)) {
+            self.processor.suspend_threads(now);
+            return Some(burst.end);
+        }
+        let time = self.processor.assign_cores(core_count, now)?;
+        Some(burst.map_or(time, |burst| time.min(burst.start)))
     }
 }
 
@@ -105,6 +123,11 @@ impl Simulator {
         if let Some(resources) = &mut self.config.resources {
             resources.region_mbit_s = mbit_s;
         }
+    }
+
+    pub(super) fn build_steal_schedule(&self, machine_index: usize) -> StealSchedule {
+        let percent = (self.config.resources).map_or(0, |resources| resources.steal_percent);
+        StealSchedule::new(percent, self.config.seed, machine_index)
     }
 
     fn get_queues(&mut self, index: ProcessIndex) -> Option<&mut Queues> {
@@ -144,7 +167,7 @@ impl Simulator {
     fn schedule_processor_poll(&mut self, index: ProcessIndex) {
         let now = self.now;
         if let Some((resources, queues)) = self.config.resources.zip(self.get_queues(index))
-            && let Some(time) = queues.processor.assign_cores(resources.core_count, now)
+            && let Some(time) = queues.assign_cores(resources.core_count, now)
             && queues.poll_at.is_none_or(|scheduled| time < scheduled)
         {
             queues.poll_at = Some(time);

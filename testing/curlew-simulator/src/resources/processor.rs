@@ -92,6 +92,12 @@ impl<T> Processor<T> {
         })
     }
 
+    /// No work makes progress before the next [`Self::assign_cores`].
+    pub fn suspend_threads(&mut self, now: Duration) {
+        self.advance_time(now);
+        self.iter_running().for_each(|(work, _)| work.rate = 0.0);
+    }
+
     /// Divides `core_count` between the running threads. Returns the time of the next completion.
     pub fn assign_cores(&mut self, mut core_count: f64, now: Duration) -> Option<Duration> {
         self.advance_time(now);

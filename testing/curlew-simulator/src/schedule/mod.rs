@@ -104,6 +104,7 @@ impl Schedule {
                 core_count: rng.random_range(0.25..2.0),
                 link_mbit_s: rng.random_range(5.0..100.0),
                 call_us: 100,
+                steal_percent: 0,
             });
         }
         let mut simulator = Simulator::new(config)?;

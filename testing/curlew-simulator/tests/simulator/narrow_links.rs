@@ -23,6 +23,7 @@ fn start_narrow_cluster(node_count: usize, seed: u64) -> Result<(Simulator, Node
             link_mbit_s: 2.0,
             region_mbit_s: None,
             call_us: 128,
+            steal_percent: 0,
             host_node_count: 1,
             host_datagrams_per_s: 200_000.0,
         }),

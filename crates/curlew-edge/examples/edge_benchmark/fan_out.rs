@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::fixture::Fixture;
 use crate::process::{read_server_cpu_s, save_connector, spawn_child};
-use crate::workload::{UPDATES_PER_SECOND, Workload, format_delays, list_delays_us};
+use crate::workload::{Workload, format_delays, list_delays_us};
 
 const WARM_UP: Duration = Duration::from_secs(2);
 const DURATION: Duration = Duration::from_secs(10);
@@ -53,7 +53,7 @@ pub async fn measure_fan_out(
         "only {} subscribers are connected",
         metrics.subscribers.get()
     );
-    let update_count = (UPDATES_PER_SECOND * subscriber_count) as f64 * DURATION.as_secs_f64();
+    let update_count = (workload.updates_per_second * subscriber_count) as f64 * DURATION.as_secs_f64();
     println!(
         "{subscriber_count} subscribers, update_interval {:?}: {:.2} cores, {:.1} bytes of delta and certificate per update, {} KiB per subscriber, {} of {} deltas merged for laggards",
         options.update_interval,

@@ -29,6 +29,8 @@ struct Arguments {
     prefixes: usize,
     #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..))]
     views_per_second: u32,
+    #[arg(long, default_value_t = 20_000)]
+    updates_per_second: usize,
     #[arg(long, default_value_t = 20)]
     ipv6_percent: usize,
     /// Give each update eight random IPv6 next hops, which do not compress
@@ -115,6 +117,7 @@ async fn main() -> anyhow::Result<()> {
         arguments.random_next_hops,
     );
     workload.ipv6_percent = arguments.ipv6_percent;
+    workload.updates_per_second = arguments.updates_per_second;
     curlew_server::raise_descriptor_limit()?;
     match arguments.command {
         Command::FanOut {

@@ -12,7 +12,6 @@ use rand::random_range;
 
 use crate::fixture::Fixture;
 
-pub const UPDATES_PER_SECOND: usize = 20_000;
 const CERTIFICATION_TIME_US: u64 = 5000;
 const REQUEST_SIZE: usize = 100;
 const ROUTE_COUNT: usize = 4096;
@@ -22,6 +21,7 @@ pub struct Workload {
     pub prefix_count: usize,
     pub ipv6_percent: usize,
     pub views_per_second: u32,
+    pub updates_per_second: usize,
     pub routes: Arc<[Route]>,
     /// Each update has eight new random IPv6 next hops, in place of one of `routes`.
     pub has_random_next_hops: bool,
@@ -55,6 +55,7 @@ impl Workload {
             prefix_count,
             ipv6_percent: 20,
             views_per_second,
+            updates_per_second: 20_000,
             has_random_next_hops,
             routes: (0..ROUTE_COUNT).map(generate_route).collect(),
         }
@@ -105,7 +106,7 @@ impl Workload {
     /// include the signatures.
     fn publish_updates(&self, fixture: &mut Fixture, publisher: &ViewPublisher) {
         let time_us = get_unix_time_us() + CERTIFICATION_TIME_US;
-        let update_count = UPDATES_PER_SECOND / self.views_per_second as usize;
+        let update_count = self.updates_per_second / self.views_per_second as usize;
         let indexes = (0..update_count).map(|_| random_range(0..self.prefix_count));
         let delta = self.generate_requests(indexes, REQUEST_SIZE, time_us);
         fixture.view_age_us = get_unix_time_us() as i64 - time_us as i64;

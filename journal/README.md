@@ -197,7 +197,7 @@ The [manual](../README.md#manual) describes the present, and the status says wha
 
 | Entry | Subject | Status |
 | --- | --- | --- |
-| [035](035-delta-fan-out.md) | Fan-out without queues | In use |
+| [035](035-delta-fan-out.md) | Fan-out without queues | Partly replaced by [1300](1300-a-log-of-encoded-deltas.md) |
 | [036](036-follower-failover.md) | When a relay leaves its source, and how it loads a table | In use |
 | [037](037-relay-storage.md) | The relay syncs before it serves | Partly replaced by [1102](1102-pacing-and-relay-trees.md) |
 | [039](039-reconnect-storms.md) | A reconnect storm did not converge | In use |
@@ -210,6 +210,7 @@ The [manual](../README.md#manual) describes the present, and the status says wha
 | [1100](1100-shared-snapshots.md) | Transfers share one encoded table | In use |
 | [1101](1101-delivery-confirmation.md) | Delivery confirmation | In use |
 | [1102](1102-pacing-and-relay-trees.md) | Pacing, and views in a relay tree | In use |
+| [1300](1300-a-log-of-encoded-deltas.md) | A log of encoded deltas | In use |
 
 ## Kernel routes
 

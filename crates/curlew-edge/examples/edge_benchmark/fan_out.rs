@@ -53,7 +53,8 @@ pub async fn measure_fan_out(
         "only {} subscribers are connected",
         metrics.subscribers.get()
     );
-    let update_count = (workload.updates_per_second * subscriber_count) as f64 * DURATION.as_secs_f64();
+    let update_count =
+        (workload.updates_per_second * subscriber_count) as f64 * DURATION.as_secs_f64();
     println!(
         "{subscriber_count} subscribers, update_interval {:?}: {:.2} cores, {:.1} bytes of delta and certificate per update, {} KiB per subscriber, {} of {} deltas merged for laggards",
         options.update_interval,

@@ -12,7 +12,6 @@ use std::task::Poll;
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
-use curlew_rpc::proto::views_server::ViewsServer;
 use curlew_rpc::transport::{Repoll, TaskGroup};
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryFutureExt};
@@ -31,7 +30,7 @@ use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 use tonic::body::Body;
 use tonic::service::Routes;
-use tower::{Service, ServiceExt};
+use tower::ServiceExt;
 
 use super::access::{AccessControl, Restrictions};
 use super::batched_stream::BatchedStream;
@@ -40,7 +39,7 @@ use super::feed::Feed;
 use super::handshake::Handshaker;
 use super::request_body::{MAX_CLUSTER_FILE_BYTES, MAX_MESSAGE_BYTES, MessageReader};
 use super::response_body::ResponseBody;
-use super::service::ViewService;
+use super::service::ViewServer;
 use super::{Caller, Runtimes, ServerMetrics};
 use crate::limits::{Account, Budget, Charge, Listener, Overflow, Peer};
 
@@ -111,7 +110,7 @@ pub(super) struct Acceptor {
     pub budgets: Budgets,
     pub access: AccessControl,
     pub routes: ArcSwap<Routes>,
-    pub views: ViewsServer<ViewService>,
+    pub views: ViewServer,
     pub feed: Arc<Feed>,
     pub writer_runtime: Handle,
     pub reader_runtime: Handle,
@@ -287,7 +286,6 @@ impl Executor {
         };
         let unsent_bytes = (!is_administrative && path != SUBSCRIBE_PATH)
             .then(|| Arc::clone(&caller.response_bytes));
-        let backlog = (path == SUBSCRIBE_PATH).then(Arc::default);
         let buffer_charge = is_reflection.then(|| caller.charge_response(REFLECTION_CALL_BYTES));
         let _buffer_charge = buffer_charge.transpose()?;
         let header_bytes = (request.headers().iter())
@@ -316,7 +314,6 @@ impl Executor {
                 peer,
                 call,
                 unsent_bytes,
-                backlog,
                 _buffer_charge,
             };
             body.limit_status_message(&mut parts.headers);
@@ -340,8 +337,7 @@ impl Executor {
         request
             .extensions_mut()
             .insert(Arc::clone(&self.0.caller.peer));
-        // A generated server is always ready. It boxes `request`, which keeps the outer futures small.
-        let read = acceptor.views.clone().call(request);
+        let read = acceptor.views.start_call(request);
         let read = async {
             timeout(READ_TIMEOUT, read).await.unwrap_or_else(|_| {
                 let message = format!("the read took more than {READ_TIMEOUT:?}");

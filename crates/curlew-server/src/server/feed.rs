@@ -1,19 +1,19 @@
 //! The published views as readers see them: the newest view, recent changes, and paced releases.
 
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use curlew_rpc::proto::MAX_DELTA_RECORD_COUNT;
-use curlew_types::{Change, Height, View, ViewHistory, encode_borsh, merge_changes};
+use curlew_types::{Height, View, encode_borsh};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until, timeout};
 use tonic::Status;
 
-use super::delta_cache::{DeltaCache, IDLE_TIMEOUT, SharedDelta};
+use super::delta_log::{DeltaLog, IDLE_TIMEOUT, NextDelta};
 use super::pacer::{Pacer, WakeDelays};
+use super::shared_delta::SharedDelta;
 use super::snapshots::Snapshots;
 use super::transfers::Transfers;
 use super::{BULK_THREAD_COUNT, ServerMetrics, ServerOptions};
@@ -41,8 +41,6 @@ pub(super) struct ServedView {
 pub(super) struct Release {
     pub height: Height,
     pub certificate: Bytes,
-    /// The height of the previous release, which every current subscriber has.
-    previous_height: Option<Height>,
     pub released_at: Instant,
 }
 
@@ -57,10 +55,8 @@ pub(super) struct Feed {
     newest: watch::Sender<Option<ServedView>>,
     readable: watch::Sender<Option<ServedView>>,
     release: watch::Sender<Option<Release>>,
-    history: Mutex<ViewHistory>,
-    deltas: Mutex<DeltaCache>,
-    /// Held while a large delta is merged for a lagging subscriber, so that the next can reuse it.
-    merge_lock: FairQueue,
+    /// Held while `newest` changes, so that its pending changes lead to that view.
+    deltas: Mutex<DeltaLog>,
     bulk_threads: FairQueue,
 }
 
@@ -82,9 +78,7 @@ impl Feed {
             newest: watch::Sender::new(None),
             readable: watch::Sender::new(None),
             release: watch::Sender::new(None),
-            history: Mutex::default(),
-            deltas: Mutex::default(),
-            merge_lock: FairQueue::new(1),
+            deltas: Mutex::new(DeltaLog::new(std::time::Instant::now())),
             bulk_threads: FairQueue::new(BULK_THREAD_COUNT),
         });
         let mut queue = publisher.open_queue();
@@ -123,20 +117,21 @@ impl Feed {
             is_readable,
         }: QueuedAdoption,
     ) {
-        let is_above = |current: &watch::Sender<Option<ServedView>>| {
-            let height = (current.borrow().as_ref()).map(|current| current.view.get_height());
-            Some(adoption.view.get_height()) > height
+        let get_height = |current: &watch::Sender<Option<ServedView>>| {
+            (current.borrow().as_ref()).map(|current| current.view.get_height())
         };
+        let (height, previous_height) = (adoption.view.get_height(), get_height(&self.newest));
         let build_view = || ServedView {
             view: adoption.view.clone(),
             certificate: encode_borsh(adoption.view.get_certificate().as_wire()).into(),
         };
         // A reader that has seen a height must find it in a subscription, so `newest` comes first.
-        if is_above(&self.newest) {
-            self.history.lock().push(&adoption);
+        if Some(height) > previous_height {
+            let mut deltas = self.deltas.lock();
+            deltas.add_change(previous_height, adoption.base, adoption.change.clone());
             self.newest.send_replace(Some(build_view()));
         }
-        if is_readable && is_above(&self.readable) {
+        if is_readable && Some(height) > get_height(&self.readable) {
             self.readable.send_replace(Some(build_view()));
         }
     }
@@ -144,22 +139,28 @@ impl Feed {
     async fn release_views(self: Arc<Self>, max_interval: Duration) {
         let mut pacer = Pacer::new(max_interval, Instant::now());
         let mut newest = self.newest.subscribe();
-        let mut previous_height = None;
+        newest.mark_changed();
         loop {
-            let release = newest.borrow_and_update().as_ref().map(|newest| Release {
-                height: newest.view.get_height(),
-                certificate: newest.certificate.clone(),
-                previous_height,
-                released_at: Instant::now(),
-            });
-            if let Some(release) = release.filter(|release| Some(release.height) > previous_height)
-            {
-                previous_height = Some(release.height);
-                self.release.send_replace(Some(release));
+            let is_changed = timeout(IDLE_TIMEOUT, newest.changed()).await.is_ok();
+            let release = {
+                let (mut deltas, now) = (self.deltas.lock(), Instant::now());
+                let view = is_changed.then(|| newest.borrow_and_update().clone());
+                let release = view.flatten().map(|ServedView { view, certificate }| {
+                    deltas.add_step(view.get_height(), certificate.clone(), now.into_std());
+                    Release {
+                        height: view.get_height(),
+                        certificate,
+                        released_at: now,
+                    }
+                });
+                let byte_count = deltas.evict_deltas(now.into_std());
+                self.metrics.cached_delta_bytes.set(byte_count as i64);
+                release
+            };
+            if release.is_some() {
+                self.release.send_replace(release);
                 self.pause_releases(&mut pacer).await;
             }
-            self.evict_deltas();
-            timeout(IDLE_TIMEOUT, newest.changed()).await.ok();
         }
     }
 
@@ -177,11 +178,6 @@ impl Feed {
         if !pause.is_zero() {
             sleep_until(now + pause).await;
         }
-    }
-
-    fn evict_deltas(&self) {
-        let byte_count = self.deltas.lock().evict_deltas();
-        self.metrics.cached_delta_bytes.set(byte_count as i64);
     }
 
     pub fn watch_releases(&self) -> watch::Receiver<Option<Release>> {
@@ -237,66 +233,55 @@ impl Feed {
         .await
     }
 
-    /// Returns an encoded delta from the table at `base` toward `release`, or `None` if the changes
-    /// since `base` are not retained. The cache owns the delta, so a stalled subscriber pins no memory.
+    /// Returns an encoded delta from the table at `base` to a later one, or `None` if the changes
+    /// since `base` are not retained.
     pub async fn get_delta(
-        &self,
-        peer: &Peer,
+        self: &Arc<Self>,
+        peer: &Arc<Peer>,
         base: Height,
-        release: &Release,
-    ) -> Result<Option<Weak<SharedDelta>>, Status> {
-        if let Some(delta) = self
-            .deltas
-            .lock()
-            .find_exact(base, release.height)
-            .filter(|delta| delta.bytes.initialized())
-        {
-            return Ok(Some(Arc::downgrade(&delta)));
-        }
-        let Some(changes) = self.list_changes(base, release.height) else {
-            return Ok(None);
-        };
-        let record_count: usize = changes
-            .into_iter()
-            .map(|change| change.get_record_count())
-            .sum();
-        if record_count > MAX_DELTA_RECORD_COUNT {
-            return Ok(None);
-        }
-        let is_lagging = Some(base) < release.previous_height;
-        let is_large = record_count > MAX_INLINE_RECORD_COUNT;
-        let _merge_guard = if is_lagging && is_large {
-            Some(self.merge_lock.acquire_permit(peer).await)
-        } else {
-            None
-        };
-        if let Some(delta) = self.deltas.lock().find_similar(base, record_count) {
-            return Ok(Some(Arc::downgrade(&delta)));
-        }
-        // Listed again, so that subscribers in line for `merge_lock` hold no expired changes.
-        let Some(changes) = self.list_changes(base, release.height) else {
-            return Ok(None);
-        };
-        let delta = self
-            .deltas
-            .lock()
-            .find_or_insert(base, release, record_count);
-        let initialize = || async {
-            self.metrics.encoded_deltas.inc();
-            self.metrics.merged_deltas.inc_by(is_lagging.into());
-            let encode = move || match record_count {
-                0 => Bytes::new(),
-                _ => merge_changes(&changes).encode().into_boxed_slice().into(),
-            };
-            match (is_large, is_lagging) {
-                (false, _) => Ok(encode()),
-                (true, false) => run_blocking(encode).await,
-                (true, true) => self.run_bulk_work(peer, encode).await,
+    ) -> Result<Option<Arc<SharedDelta>>, Status> {
+        let next_delta = (self.deltas.lock()).select_delta(base, std::time::Instant::now());
+        match next_delta {
+            None => Ok(None),
+            Some(NextDelta::Shared(delta)) if delta.is_encoded() => Ok(Some(delta)),
+            Some(NextDelta::Shared(step)) => Box::pin(self.encode_step(step)).await.map(Some),
+            // A task of its own ends the merge even if the subscriber leaves.
+            Some(NextDelta::Merge(steps)) => {
+                let merge = tokio::spawn(Arc::clone(self).merge_steps(Arc::clone(peer), steps));
+                (merge.await.map(|merge| merge.map(Some)))
+                    .map_err(|error| Status::internal(error.to_string()))?
             }
-            .inspect(|_| self.evict_deltas())
-        };
-        delta.bytes.get_or_try_init(initialize).await?;
-        Ok(Some(Arc::downgrade(&delta)))
+        }
+    }
+
+    async fn encode_step(&self, step: Arc<SharedDelta>) -> Result<Arc<SharedDelta>, Status> {
+        let guard = step.encoding_lock.lock().await;
+        if !step.is_encoded() {
+            self.metrics.encoded_deltas.inc();
+            if step.header.record_count <= MAX_INLINE_RECORD_COUNT {
+                step.encode_changes();
+            } else {
+                let step = Arc::clone(&step);
+                run_blocking(move || step.encode_changes()).await?;
+            }
+            self.deltas.lock().record_encoding(&step);
+        }
+        drop(guard);
+        Ok(step)
+    }
+
+    async fn merge_steps(
+        self: Arc<Self>,
+        peer: Arc<Peer>,
+        steps: Vec<Arc<SharedDelta>>,
+    ) -> Result<Arc<SharedDelta>, Status> {
+        self.metrics.encoded_deltas.inc();
+        self.metrics.merged_deltas.inc();
+        let start = std::time::Instant::now();
+        let merge = move || Arc::new(SharedDelta::merge_deltas(&steps));
+        let result = self.run_bulk_work(&peer, merge).await;
+        (self.deltas.lock()).finish_merge(result.clone().ok(), start, std::time::Instant::now());
+        result
     }
 
     /// Returns the view from which a subscriber at `height` gets deltas during a transfer: that of a
@@ -307,7 +292,7 @@ impl Feed {
         release: Release,
     ) -> (Height, Bytes) {
         let snapshot = self.snapshots.find_recent().filter(|snapshot| {
-            let record_count = self.history.lock().count_records_since(snapshot.height);
+            let record_count = self.deltas.lock().count_records_since(snapshot.height);
             Some(snapshot.height) > height
                 && snapshot.height.epoch == release.height.epoch
                 && record_count.is_some_and(|count| count <= MAX_SNAPSHOT_LAG_RECORD_COUNT)
@@ -315,16 +300,6 @@ impl Feed {
         snapshot.map_or((release.height, release.certificate), |snapshot| {
             (snapshot.height, snapshot.certificate.clone())
         })
-    }
-
-    fn list_changes(&self, base: Height, height: Height) -> Option<Vec<Change>> {
-        let history = self.history.lock();
-        let steps = history
-            .iter_since(base)?
-            .take_while(|(certificate, _)| certificate.get_height() <= height);
-        let changes: Vec<Change> = steps.map(|(_, change)| change.clone()).collect();
-        // Empty if the step to `height` has expired and a later one has a base at or below `base`.
-        (!changes.is_empty()).then_some(changes)
     }
 }
 

@@ -40,7 +40,14 @@ fn decode_message<T: Message + Default>(
 pub fn encode_messages<T: Message + 'static>(
     messages: impl Stream<Item = Result<T, Status>> + Send + 'static,
 ) -> Response<Body> {
-    let items = messages.chain(stream::once(async { Err(Status::ok("")) }));
+    send_frames(messages.map(|message| Ok(encode_frame(&message?))))
+}
+
+/// Like [`encode_messages`], for results of [`encode_frame`].
+pub(super) fn send_frames(
+    frames: impl Stream<Item = Result<Bytes, Status>> + Send + 'static,
+) -> Response<Body> {
+    let items = frames.chain(stream::once(async { Err(Status::ok("")) }));
     let mut response = Response::new(Body::new(StreamBody::new(items.map(encode_item))));
     response
         .headers_mut()
@@ -48,17 +55,20 @@ pub fn encode_messages<T: Message + 'static>(
     response
 }
 
+/// Returns `message` with its gRPC header.
+pub(super) fn encode_frame(message: &impl Message) -> Bytes {
+    let length = message.encoded_len();
+    let mut bytes = Vec::with_capacity(MESSAGE_HEADER_BYTES + length);
+    bytes.push(0);
+    bytes.extend((length as u32).to_be_bytes());
+    message.encode(&mut bytes).expect("a Vec has no limit");
+    bytes.into()
+}
+
 /// HTTP/2 polls no further frame after the trailers of a status.
-fn encode_item(item: Result<impl Message, Status>) -> Result<Frame<Bytes>, Status> {
+fn encode_item(item: Result<Bytes, Status>) -> Result<Frame<Bytes>, Status> {
     match item {
-        Ok(message) => {
-            let length = message.encoded_len();
-            let mut bytes = Vec::with_capacity(MESSAGE_HEADER_BYTES + length);
-            bytes.push(0);
-            bytes.extend((length as u32).to_be_bytes());
-            message.encode(&mut bytes).expect("a Vec has no limit");
-            Ok(Frame::data(bytes.into()))
-        }
+        Ok(bytes) => Ok(Frame::data(bytes)),
         Err(status) => {
             let mut trailers = HeaderMap::new();
             status.add_header(&mut trailers)?;
@@ -104,8 +114,7 @@ mod tests {
 
     #[test]
     fn refuse_compressed_oversized_and_malformed_messages() {
-        let frame = encode_item(Ok(build_message(8))).unwrap();
-        let frame = frame.into_data().unwrap();
+        let frame = encode_frame(&build_message(8));
         let decode_frame = |bytes: &[u8], max_message_bytes| {
             decode_message::<TaggedBytes>(bytes, max_message_bytes).map_err(|status| status.code())
         };

@@ -37,7 +37,7 @@ impl ServerMetrics {
             ("connections", "Open gRPC connections", &self.connections),
             ("subscribers", "Open subscriptions", &self.subscribers),
             ("transfers", "Admitted table transfers", &self.transfers),
-            ("cached_delta_bytes", "Size of the cache of encoded deltas", &self.cached_delta_bytes),
+            ("cached_delta_bytes", "Size of the deltas kept for subscribers", &self.cached_delta_bytes),
             ("relays", "Relays that report through this server and are not silent", &self.relays),
             ("relays_behind", "Those whose installed view is over 2 s old", &self.relays_behind),
             ("relays_with_errors", "Those that report an error", &self.relays_with_errors),
@@ -53,7 +53,7 @@ impl ServerMetrics {
             ("encoded_deltas", "Deltas encoded", &self.encoded_deltas),
             ("merged_deltas", "Deltas encoded for lagging subscribers", &self.merged_deltas),
             ("snapshots", "Tables encoded for transfers", &self.snapshots),
-            ("sent_delta_bytes", "Bytes of deltas and certificates sent to subscribers", &self.sent_delta_bytes),
+            ("sent_delta_bytes", "Bytes of the messages with deltas sent to subscribers", &self.sent_delta_bytes),
             ("sent_chunk_bytes", "Bytes of chunks sent in transfers", &self.sent_chunk_bytes),
         ] {
             registry.register(name, help, counter.clone());

@@ -6,7 +6,7 @@ mod access;
 mod batched_stream;
 mod caller;
 mod connection;
-mod delta_cache;
+mod delta_log;
 mod feed;
 #[cfg(test)]
 mod flow_control_tests;
@@ -19,6 +19,7 @@ mod relays;
 mod request_body;
 mod response_body;
 mod service;
+mod shared_delta;
 mod snapshots;
 mod subscriber;
 mod transfers;
@@ -47,7 +48,7 @@ pub use self::health::add_health_service;
 pub use self::message_stream::{decode_messages, encode_messages};
 pub use self::metrics::ServerMetrics;
 pub(crate) use self::relays::RelayReports;
-use self::service::ViewService;
+use self::service::ViewServer;
 use crate::ViewPublisher;
 use crate::limits::{ConnectionLimits, Listener, MAX_GRPC_CONNECTION_COUNT};
 
@@ -153,7 +154,7 @@ impl GrpcServer {
             handshaker: Handshaker::new(reader_handle.clone(), limits.handshake_count, metrics),
             budgets: Budgets::new(options.max_connection_count, metrics),
             routes: ArcSwap::from_pointee(routes.prepare()),
-            views: ViewService::build_server(Arc::clone(&feed)),
+            views: ViewServer::new(Arc::clone(&feed)),
             feed,
             writer_runtime: Handle::current(),
             reader_runtime: reader_handle,

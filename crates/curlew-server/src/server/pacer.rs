@@ -10,8 +10,8 @@ use tokio::time::Instant;
 /// core, and the longer one, which applies while the processors are busy, an eighth.
 const MIN_INTERVAL_PER_SUBSCRIBER: Duration = Duration::from_micros(50);
 const MAX_INTERVAL_PER_SUBSCRIBER: Duration = Duration::from_micros(250);
-/// The mean subscriber waits for half of a release, so this keeps the threads busy a third of the time.
-const INTERVAL_PER_MEAN_WAKE_DELAY: u32 = 6;
+/// The mean subscriber waits for half of a release, so this keeps the threads busy a sixth of the time.
+const INTERVAL_PER_MEAN_WAKE_DELAY: u32 = 12;
 /// Releases that may follow each other at once after a quiet period.
 const BURST_RELEASE_COUNT: u32 = 2;
 

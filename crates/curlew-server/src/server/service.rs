@@ -1,5 +1,6 @@
 //! The `Views` gRPC service.
 
+use std::convert::Infallible;
 use std::net::IpAddr;
 use std::str::FromStr;
 use std::sync::Arc;
@@ -18,11 +19,14 @@ use curlew_types::{
     Availability, MAX_REQUEST_UPDATE_COUNT, ReaderProfile, Selected, SelectedTable, View,
     encode_borsh,
 };
-use futures::TryStreamExt;
 use futures::stream::{self, BoxStream};
+use futures::{TryFutureExt, TryStreamExt};
+use tonic::body::Body;
 use tonic::{Request, Response, Status};
+use tower::Service;
 
 use super::feed::{Feed, ServedView};
+use super::message_stream::send_frames;
 use super::snapshots::Snapshots;
 use super::subscriber::Subscriber;
 use crate::limits::Peer;
@@ -38,15 +42,34 @@ const MAX_PART_COUNT: u32 = 256;
 
 type Reply<T> = Result<Response<T>, Status>;
 
-pub(super) struct ViewService {
+pub(super) struct ViewServer(ViewsServer<ViewService>);
+
+impl ViewServer {
+    pub fn new(feed: Arc<Feed>) -> Self {
+        Self(ViewsServer::new(ViewService { feed }).max_decoding_message_size(MAX_REQUEST_BYTES))
+    }
+
+    /// tonic would encode each message of a subscription again, so its body is replaced.
+    pub fn start_call(
+        &self,
+        request: hyper::Request<Body>,
+    ) -> impl Future<Output = Result<hyper::Response<Body>, Infallible>> + use<> {
+        // A generated server is always ready. It boxes `request`, which keeps the outer futures small.
+        self.0.clone().call(request).map_ok(|mut response| {
+            let subscriber = response.extensions_mut().remove::<Arc<Subscriber>>();
+            match subscriber.and_then(Arc::into_inner) {
+                Some(subscriber) => send_frames(subscriber.into_frames()),
+                None => response,
+            }
+        })
+    }
+}
+
+struct ViewService {
     feed: Arc<Feed>,
 }
 
 impl ViewService {
-    pub fn build_server(feed: Arc<Feed>) -> ViewsServer<Self> {
-        ViewsServer::new(Self { feed }).max_decoding_message_size(MAX_REQUEST_BYTES)
-    }
-
     /// Returns the routes of `view` for a reader without a region and labels.
     fn select_routes(&self, view: &View) -> Result<SelectedTable, Status> {
         match self.feed.publisher.get_cluster() {
@@ -63,7 +86,7 @@ impl ViewService {
 
 #[tonic::async_trait]
 impl Views for ViewService {
-    type SubscribeStream = BoxStream<'static, Result<ViewUpdate, Status>>;
+    type SubscribeStream = stream::Empty<Result<ViewUpdate, Status>>;
     type GetSnapshotStream = BoxStream<'static, Result<SnapshotPart, Status>>;
 
     async fn get_certificate(
@@ -168,10 +191,9 @@ impl Views for ViewService {
     async fn subscribe(&self, request: Request<SubscribeRequest>) -> Reply<Self::SubscribeStream> {
         let (peer, request) = split_request(request)?;
         let subscriber = Subscriber::new(Arc::clone(&self.feed), peer, request)?;
-        let messages = stream::try_unfold(subscriber, |mut subscriber| async {
-            Ok(Some((subscriber.build_message().await?, subscriber)))
-        });
-        Ok(Response::new(Box::pin(messages)))
+        let mut response = Response::new(stream::empty());
+        response.extensions_mut().insert(Arc::new(subscriber));
+        Ok(response)
     }
 
     async fn split_key_space(

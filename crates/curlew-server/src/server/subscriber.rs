@@ -2,14 +2,17 @@
 
 use std::sync::{Arc, Weak};
 
+use bytes::Bytes;
 use curlew_rpc::proto::{SubscribeRequest, ViewUpdate};
 use curlew_types::Height;
+use futures::{Stream, stream};
 use tokio::sync::watch;
 use tokio::time::Instant;
 use tonic::Status;
 
-use super::delta_cache::SharedDelta;
 use super::feed::{Feed, Release};
+use super::message_stream::encode_frame;
+use super::shared_delta::SharedDelta;
 use crate::limits::{Charge, Peer};
 
 pub(super) struct Subscriber {
@@ -18,9 +21,9 @@ pub(super) struct Subscriber {
     releases: watch::Receiver<Option<Release>>,
     /// The height of the last complete update.
     height: Option<Height>,
-    /// The delta being sent, and the offset of its next part.
+    /// The delta being sent, and the index of its next frame. A stalled subscriber pins no delta.
     delta: Weak<SharedDelta>,
-    delta_offset: usize,
+    frame_index: usize,
     skip_transfer: bool,
     transfer_id: Option<u64>,
     _charge: Charge,
@@ -40,41 +43,44 @@ impl Subscriber {
             peer,
             height: request.height.map(Height::from),
             delta: Weak::new(),
-            delta_offset: 0,
+            frame_index: 0,
             skip_transfer: request.skip_transfer,
             transfer_id: None,
             _charge: charge,
         })
     }
 
-    pub async fn build_message(&mut self) -> Result<ViewUpdate, Status> {
-        loop {
-            if let Some(message) = self.take_delta_part() {
-                return Ok(message);
-            }
-            let release = self.wait_for_release().await?;
-            let delta = match self.height {
-                Some(height) => self.feed.get_delta(&self.peer, height, &release).await?,
-                None => None,
-            };
-            match delta {
-                Some(delta) => (self.delta, self.delta_offset) = (delta, 0),
-                None => return self.start_transfer(release),
-            }
+    pub fn into_frames(self) -> impl Stream<Item = Result<Bytes, Status>> {
+        stream::try_unfold(Box::new(self), |mut subscriber| async {
+            Ok(Some((subscriber.receive_frame().await?, subscriber)))
+        })
+    }
+
+    async fn receive_frame(&mut self) -> Result<Bytes, Status> {
+        if let Some(frame) = (self.delta.upgrade()).and_then(|delta| self.take_frame(&delta)) {
+            return Ok(frame);
+        }
+        let release = self.wait_for_release().await?;
+        let delta = match self.height {
+            Some(height) => self.feed.get_delta(&self.peer, height).await?,
+            None => None,
+        };
+        self.frame_index = 0;
+        match delta.and_then(|delta| self.take_frame(&delta)) {
+            Some(frame) => Ok(frame),
+            None => Ok(encode_frame(&self.start_transfer(release)?)),
         }
     }
 
-    /// Returns `None` if no delta is being sent, or the cache has evicted it.
-    fn take_delta_part(&mut self) -> Option<ViewUpdate> {
-        let delta = self.delta.upgrade()?;
-        let message = delta.read_part(self.delta_offset)?;
-        self.delta_offset += message.delta_part.len();
-        if !message.certificate.is_empty() {
-            (self.height, self.delta) = (Some(delta.height), Weak::new());
+    fn take_frame(&mut self, delta: &Arc<SharedDelta>) -> Option<Bytes> {
+        let (frame, is_last) = delta.read_frame(self.frame_index)?;
+        self.frame_index += 1;
+        match is_last {
+            true => (self.height, self.delta) = (Some(delta.header.height), Weak::new()),
+            false => self.delta = Arc::downgrade(delta),
         }
-        let byte_count = message.delta_part.len() + message.certificate.len();
-        self.feed.metrics.sent_delta_bytes.inc_by(byte_count as u64);
-        Some(message)
+        (self.feed.metrics.sent_delta_bytes).inc_by(frame.len() as u64);
+        Some(frame)
     }
 
     async fn wait_for_release(&mut self) -> Result<Release, Status> {

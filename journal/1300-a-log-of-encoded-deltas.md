@@ -1,0 +1,39 @@
+# A log of encoded deltas
+
+**Problem.** At full size, `readers` took 0.31 cores for 334 subscribers. Under Bulk a quarter of the subscribers fell over 2 s behind and stayed there ([1160](1160-where-the-time-goes.md)).
+The same report has 5% behind at Peak. It also shows that the rewrite was still committing at the end of the run, so "12 s after its end" was a misreading.
+
+## Why subscribers stayed behind
+
+A subscriber that had missed one release got a merge of its own from the requests since its height ([035](035-delta-fan-out.md)). That suits one slow link, but a server without processor time makes all its subscribers miss releases.
+It then had more work, and every large merge waited for one lock, as did subscribers whose merge already existed. The history also held requests, of which 32 MiB are about 5 s at Peak, not the documented minute.
+
+| Option | Assessment; only the last was built |
+| --- | --- |
+| Wait with a release until the previous one is sent | It helps only while the server is the cause. One busy host of subscribers still causes merges. |
+| Never merge | A link that is too slow for each view's certificate, or for a few flapping prefixes, would never catch up. |
+| Merge aligned blocks of 8, 64 and 512 releases | The work is bounded, but by three times the update rate, and a subscriber waits for it. |
+| **Replay the encoded releases, and merge within a tenth of one thread** | Falling behind costs the server nothing but the bytes. Nobody waits for another subscriber's merge. |
+
+A release keeps its requests only until its first subscriber encodes it. At 13 bytes per update, the limit of 60 s then applies at Peak. A node without subscribers encodes nothing.
+
+## The cost of a send
+
+The log holds finished gRPC frames, so tonic's encoder, its buffer per subscriber and the separate bound on a subscription's backlog are gone. HTTP/2 holds at most 96 KB of shared frames for a stalled subscriber.
+
+`edge_benchmark fan-out --subscribers 334`, three alternating runs at a load average of 50 to 80 and 0.4% steal:
+
+| Case | Before | After |
+| --- | --- | --- |
+| 10 views/s, each of them released: cores | 0.22, 0.23, 0.27 | 0.19, 0.20, 0.20 |
+| Memory per subscriber | 83 to 84 KiB | 47 to 49 KiB |
+| 30 views/s on 8 busy cores: cores | 0.25, 0.26, 0.51 | 0.23 in each run |
+| 120,000 updates/s on 4 busy cores: p50 | 68, 3,010, 3,539 ms | 93, 100, 141 ms |
+| The same: p99 | 150, 5,625, 8,917 ms | 226, 468, 3,206 ms |
+| The same: merges | 2, 28, 40 | 0, 0, 1 |
+
+**Wrong guess:** that encoding and copies were a large part. The first row gained a seventh. What remains is 37% kernel, of which a third is the loopback receiver, 7% AES-GCM, 4% copies, and cache misses spread over hyper, h2, rustls and tokio,
+with no function above 1.3%. A plain TLS stream beside gRPC could at best halve the cost, for a second protocol and a second connection per relay. I did not build it.
+
+So the cores follow the number of releases, and the pacer decides. It now keeps the threads busy for a sixth of the time instead of a third, which at full size should mean 12 releases per second instead of 20.
+That trades about 17 ms of the subscribers' median on busy machines for the commits' processor time. It has not run at full size.

@@ -1,10 +1,10 @@
 //! Signature types, and the two traits through which the protocol signs and verifies.
 
 pub(crate) mod bls;
+#[cfg(all(feature = "commonware", target_arch = "x86_64"))]
+mod commonware;
 mod counts;
 pub(crate) mod ed25519;
-#[cfg(all(feature = "ifma", target_arch = "x86_64"))]
-mod ifma;
 mod operator_batch;
 mod signature_cache;
 #[cfg(test)]

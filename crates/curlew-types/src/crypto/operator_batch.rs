@@ -11,9 +11,25 @@ const MIN_THREAD_ITEM_COUNT: usize = 1024;
 static MAX_THREAD_COUNT: LazyLock<usize> =
     LazyLock::new(|| thread::available_parallelism().map_or(1, |count| count.get().min(4)));
 
+pub(super) struct OperatorPublicKey {
+    pub bytes: PublicKey,
+    #[cfg(all(feature = "commonware", target_arch = "x86_64"))]
+    pub decompressed: super::commonware::DecompressedKey,
+}
+
+impl OperatorPublicKey {
+    pub fn new(bytes: PublicKey) -> Self {
+        Self {
+            bytes,
+            #[cfg(all(feature = "commonware", target_arch = "x86_64"))]
+            decompressed: Default::default(),
+        }
+    }
+}
+
 #[derive(Clone, Copy)]
 pub(super) struct Item<'a> {
-    pub key: PublicKey,
+    pub key: &'a OperatorPublicKey,
     pub signed: &'a OperatorSignature,
 }
 
@@ -46,8 +62,8 @@ pub(super) fn verify_items(mut items: Vec<Item<'_>>) -> bool {
 
 /// A rejection bans a peer, so it always comes from `ed25519-zebra`, which every node has.
 fn verify_part(items: &[Item<'_>]) -> bool {
-    #[cfg(all(feature = "ifma", target_arch = "x86_64"))]
-    if super::ifma::is_supported() && super::ifma::verify_items(items) {
+    #[cfg(all(feature = "commonware", target_arch = "x86_64"))]
+    if super::commonware::verify_items(items) {
         return true;
     }
     verify_with_zebra(items)
@@ -56,7 +72,7 @@ fn verify_part(items: &[Item<'_>]) -> bool {
 pub(super) fn verify_with_zebra(items: &[Item<'_>]) -> bool {
     ed25519::verify_batch(items.iter().map(|&Item { key, signed }| {
         let domain = Domain::OperatorRequest;
-        ed25519::build_item(key, domain, &signed.message, &signed.signature)
+        ed25519::build_item(key.bytes, domain, &signed.message, &signed.signature)
     }))
 }
 
@@ -67,7 +83,8 @@ mod tests {
     #[test]
     fn reject_invalid_signature_in_any_part_of_parallel_batch() {
         let secret_key = ed25519_zebra::SigningKey::from([1; 32]);
-        let (key, message) = (ed25519::get_public_key(&secret_key), [2; 64]);
+        let key = &OperatorPublicKey::new(ed25519::get_public_key(&secret_key));
+        let message = [2; 64];
         let signature = ed25519::sign_message(&secret_key, Domain::OperatorRequest, &message);
         let valid = Vec::from_iter((0..4501).map(|operator_id| OperatorSignature {
             operator_id,

@@ -1,10 +1,9 @@
-use std::collections::HashMap;
-
 use blst::MultiPoint;
 use blst::min_sig::{self, AggregatePublicKey};
+use foldhash::HashMap;
 
 use super::counts::count_ed25519_verifications;
-use super::operator_batch::{Item, verify_items};
+use super::operator_batch::{Item, OperatorPublicKey, verify_items};
 use super::signature_cache::{CacheKey, SignatureCache};
 use super::{
     BlsPublicKey, BlsSignature, Domain, OperatorSignature, PublicKey, Signature, Verifier, bls,
@@ -18,7 +17,7 @@ use crate::{
 /// The decoded public keys of a cluster file.
 pub(crate) struct ClusterVerifier {
     identity_keys: Vec<PublicKey>,
-    operator_keys: HashMap<OperatorId, PublicKey>,
+    operator_keys: HashMap<OperatorId, OperatorPublicKey>,
     signature_cache: SignatureCache,
     all_nodes: NodeSet,
     vote_keys: Vec<min_sig::PublicKey>,
@@ -52,7 +51,7 @@ impl ClusterVerifier {
             operator_keys: file
                 .operators
                 .iter()
-                .map(|operator| (operator.id, operator.public_key))
+                .map(|operator| (operator.id, OperatorPublicKey::new(operator.public_key)))
                 .collect(),
             signature_cache: SignatureCache::default(),
             all_nodes: (0..file.nodes.len() as NodeIndex).collect(),
@@ -114,10 +113,10 @@ impl Verifier for ClusterVerifier {
     fn verify_operator_signatures(&self, signatures: &[OperatorSignature]) -> bool {
         let mut unverified = Vec::with_capacity(signatures.len());
         for signed in signatures {
-            let Some(&key) = self.operator_keys.get(&signed.operator_id) else {
+            let Some(key) = self.operator_keys.get(&signed.operator_id) else {
                 return false;
             };
-            unverified.push((CacheKey::new(key, signed), Item { key, signed }));
+            unverified.push((CacheKey::new(key.bytes, signed), Item { key, signed }));
         }
         self.signature_cache.remove_verified(&mut unverified);
         if unverified.is_empty() {
@@ -175,7 +174,7 @@ mod tests {
         let mut verifier = ClusterVerifier::new(generated.cluster.get_file()).unwrap();
         let secret_keys = [[1; 32], [2; 32]].map(ed25519_zebra::SigningKey::from);
         let keys = secret_keys.each_ref().map(ed25519::get_public_key);
-        verifier.operator_keys = (0..).zip(keys).collect();
+        verifier.operator_keys = (0..).zip(keys.map(OperatorPublicKey::new)).collect();
         let valid = OperatorSignature {
             operator_id: 0,
             message: [3; 64],
@@ -204,7 +203,8 @@ mod tests {
         let generated = generate_cluster(&Spec::new(4), &mut rand::rng()).unwrap();
         let mut verifier = ClusterVerifier::new(generated.cluster.get_file()).unwrap();
         let (secret_key, message) = (ed25519_zebra::SigningKey::from([1; 32]), [2; 64]);
-        (verifier.operator_keys).insert(0, ed25519::get_public_key(&secret_key));
+        let key = OperatorPublicKey::new(ed25519::get_public_key(&secret_key));
+        verifier.operator_keys.insert(0, key);
         let valid = ed25519::sign_message(&secret_key, Domain::OperatorRequest, &message);
         let scalars = [
             (vec![0; 32], true),
@@ -213,7 +213,9 @@ mod tests {
         ];
         for key in iter_small_order_encodings().map(PublicKey) {
             assert!(!ed25519::is_valid_key(key));
-            verifier.operator_keys.insert(1, key);
+            verifier
+                .operator_keys
+                .insert(1, OperatorPublicKey::new(key));
             for point in iter_small_order_encodings() {
                 for (scalar, is_valid) in &scalars {
                     let crafted = Signature([&point[..], scalar].concat().try_into().unwrap());

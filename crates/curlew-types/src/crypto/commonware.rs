@@ -1,77 +1,115 @@
-//! ZIP-215 verification with `commonware-cryptography-curve25519`, which computes on eight points at
-//! a time with AVX-512 IFMA. Without those instructions it is slower than `ed25519-zebra`.
+//! ZIP-215 verification with two of Commonware's libraries, which are both faster than `ed25519-zebra`.
 //!
-//! Nodes with different processors must accept the same signatures, so the tests compare both libraries.
+//! `commonware-cryptography-curve25519` computes on eight points at a time with AVX-512 IFMA. On other
+//! processors, `commonware-cryptography` saves the decompression of each key.
+//! All nodes must accept the same signatures, so the tests compare the three libraries.
+
+use std::sync::OnceLock;
 
 use commonware_codec::{Copying, DecodeExt};
-use commonware_cryptography::{BatchEntry, BatchVerifier};
-use commonware_cryptography_curve25519::signing::{Signature, VerifyingKey};
+use commonware_cryptography::{BatchEntry, BatchVerifier, ed25519};
+use commonware_cryptography_curve25519::signing::VerifyingKey;
 use commonware_parallel::Sequential;
 
-use super::Domain;
 use super::operator_batch::Item;
+use super::{Domain, PublicKey};
 
-/// A batch has a fixed cost of about five single verifications.
-const MIN_BATCH_ITEM_COUNT: usize = 6;
+/// With IFMA, a batch has a fixed cost of about five single verifications.
+const MIN_IFMA_BATCH_ITEM_COUNT: usize = 6;
+const MIN_PORTABLE_BATCH_ITEM_COUNT: usize = 2;
 /// The tag of [`Domain::OperatorRequest`], and the message.
 const SIGNED_BYTES: usize = 18 + 64;
 
-struct DecodedItem {
-    key: VerifyingKey,
-    signature: Signature,
+/// The point of one key, computed at its first use.
+#[derive(Default)]
+pub(super) struct DecompressedKey(OnceLock<Option<Box<ed25519::PublicKey>>>);
+
+impl DecompressedKey {
+    /// Returns `None` if `key` encodes no point. Each call must pass the same `key`.
+    fn get_or_decompress(&self, key: &PublicKey) -> Option<&ed25519::PublicKey> {
+        let decompress_key = || ed25519::PublicKey::decode(Copying(&key.0[..])).ok();
+        (self.0.get_or_init(|| decompress_key().map(Box::new))).as_deref()
+    }
+}
+
+struct DecodedItem<'a, K: BatchVerifier> {
+    key: &'a K,
+    signature: K::Signature,
     signed_bytes: [u8; SIGNED_BYTES],
 }
 
-impl DecodedItem {
-    fn new(&Item { key, signed }: &Item<'_>) -> Self {
+impl<'a, K: BatchVerifier> DecodedItem<'a, K> {
+    fn new(key: &'a K, Item { signed, .. }: &Item<'_>) -> Self {
         let (tag, mut signed_bytes) = (Domain::OperatorRequest.get_tag(), [0; SIGNED_BYTES]);
         signed_bytes[..tag.len()].copy_from_slice(tag);
         signed_bytes[tag.len()..].copy_from_slice(&signed.message);
         Self {
-            key: VerifyingKey::decode(Copying(&key.0[..])).expect("any 32 bytes are a key"),
-            signature: Signature::decode(Copying(&signed.signature.0[..]))
+            key,
+            signature: K::Signature::decode(Copying(&signed.signature.0[..]))
                 .expect("any 64 bytes are a signature"),
             signed_bytes,
         }
     }
 
-    /// The library hashes a namespace's length as a varint, the namespace and the message. The tag's
-    /// first byte serves as that length, so it hashes exactly `signed_bytes`.
-    fn to_entry(&self) -> BatchEntry<'_, VerifyingKey> {
+    /// The libraries hash a namespace's length as a varint, the namespace and the message. The tag's
+    /// first byte serves as that length, so they hash exactly `signed_bytes`.
+    fn to_entry(&self) -> BatchEntry<'_, K> {
         let [namespace_length, rest @ ..] = &self.signed_bytes;
         let (namespace, message) = rest.split_at(usize::from(*namespace_length));
         BatchEntry {
             namespace,
             message,
-            public_key: &self.key,
+            public_key: self.key,
             signature: &self.signature,
         }
     }
 }
 
-/// Whether the library selects its AVX-512 backend on this processor.
-pub(super) fn is_supported() -> bool {
-    is_x86_feature_detected!("avx512f")
-        && is_x86_feature_detected!("avx512vl")
-        && is_x86_feature_detected!("avx512ifma")
-}
-
-pub(super) fn verify_items(items: &[Item<'_>]) -> bool {
-    let items = Vec::from_iter(items.iter().map(DecodedItem::new));
-    if items.len() < MIN_BATCH_ITEM_COUNT {
+fn verify_decoded<K: BatchVerifier>(items: &[DecodedItem<'_, K>], min_batch_size: usize) -> bool {
+    if items.len() < min_batch_size {
         return (items.iter().map(DecodedItem::to_entry)).all(|entry| {
             (entry.public_key).verify(entry.namespace, entry.message, entry.signature)
         });
     }
-    VerifyingKey::verify_batch(
+    K::verify_batch(
         &mut rand::rng(),
-        &items,
+        items,
         |_, item| item.to_entry(),
         &Sequential,
     )
 }
 
-/// On a processor without IFMA, these test the library's portable backend.
+fn verify_with_ifma(items: &[Item<'_>]) -> bool {
+    let decode_key = |item: &Item<'_>| {
+        VerifyingKey::decode(Copying(&item.key.bytes.0[..])).expect("any 32 bytes are a key")
+    };
+    let keys = Vec::from_iter(items.iter().map(decode_key));
+    let items = (keys.iter().zip(items)).map(|(key, item)| DecodedItem::new(key, item));
+    verify_decoded(&Vec::from_iter(items), MIN_IFMA_BATCH_ITEM_COUNT)
+}
+
+fn verify_with_decompressed_keys(items: &[Item<'_>]) -> bool {
+    let items = items.iter().map(|item| {
+        let key = item.key.decompressed.get_or_decompress(&item.key.bytes)?;
+        Some(DecodedItem::new(key, item))
+    });
+    (items.collect::<Option<Vec<_>>>())
+        .is_some_and(|items| verify_decoded(&items, MIN_PORTABLE_BATCH_ITEM_COUNT))
+}
+
+pub(super) fn verify_items(items: &[Item<'_>]) -> bool {
+    // The features by which the library selects its AVX-512 backend.
+    if is_x86_feature_detected!("avx512f")
+        && is_x86_feature_detected!("avx512vl")
+        && is_x86_feature_detected!("avx512ifma")
+    {
+        verify_with_ifma(items)
+    } else {
+        verify_with_decompressed_keys(items)
+    }
+}
+
+/// On a processor without IFMA, `verify_with_ifma` runs its library's portable backend.
 #[cfg(test)]
 mod tests {
     use curve25519_dalek::constants::EIGHT_TORSION;
@@ -81,9 +119,9 @@ mod tests {
     use sha2::{Digest, Sha512};
 
     use super::*;
-    use crate::crypto::operator_batch::verify_with_zebra;
+    use crate::crypto::operator_batch::{OperatorPublicKey, verify_with_zebra};
     use crate::crypto::test_vectors::{GROUP_ORDER, iter_small_order_encodings};
-    use crate::crypto::{self, OperatorSignature, PublicKey};
+    use crate::crypto::{self, OperatorSignature};
 
     type Case = (PublicKey, OperatorSignature);
 
@@ -99,6 +137,19 @@ mod tests {
             signature: crypto::Signature([point, scalar].as_flattened().try_into().unwrap()),
         };
         (PublicKey(key), signed)
+    }
+
+    /// Returns the result of each library.
+    fn verify_cases(cases: &[Case]) -> [bool; 3] {
+        let keys = Vec::from_iter(cases.iter().map(|(key, _)| OperatorPublicKey::new(*key)));
+        let items = (keys.iter().zip(cases)).map(|(key, (_, signed))| Item { key, signed });
+        let items = Vec::from_iter(items);
+        [
+            verify_with_ifma,
+            verify_with_decompressed_keys,
+            verify_with_zebra,
+        ]
+        .map(|verify| verify(&items))
     }
 
     impl Comparison {
@@ -131,17 +182,16 @@ mod tests {
             build_case(key, message, point, scalar.to_bytes())
         }
 
-        /// Verifies `case` with both libraries: alone, and at a random index of a batch.
+        /// Verifies `case` with all libraries: alone, and at a random index of a batch.
         #[track_caller]
         fn assert_validity(&mut self, case: Case, expected: bool) {
-            let other_count = (self.rng).random_range(MIN_BATCH_ITEM_COUNT..self.valid_cases.len());
+            let other_count =
+                (self.rng).random_range(MIN_IFMA_BATCH_ITEM_COUNT..self.valid_cases.len());
             let mut batch = self.valid_cases[..other_count].to_vec();
             batch.insert(self.rng.random_range(0..=other_count), case);
             for cases in [&[case][..], &batch] {
-                let items =
-                    Vec::from_iter(cases.iter().map(|(key, signed)| Item { key: *key, signed }));
-                let results = [verify_items(&items), verify_with_zebra(&items)];
-                assert_eq!(results, [expected; 2], "{case:?} in {} items", cases.len());
+                let results = verify_cases(cases);
+                assert_eq!(results, [expected; 3], "{case:?} in {} items", cases.len());
             }
         }
     }
@@ -203,22 +253,17 @@ mod tests {
         }
     }
 
-    /// The library's window width depends on the size of the batch, and it merges equal keys.
+    /// A library's window width depends on the size of the batch, and it merges equal keys.
     #[test]
     fn find_one_forgery_in_batches_of_all_sizes() {
         let mut comparison = Comparison::new();
         let mut cases = Vec::from_iter((0..2500).map(|index| comparison.sign_case(index % 8, 0)));
         cases.extend_from_within(..);
-        let verify_cases = |cases: &[Case]| {
-            verify_items(&Vec::from_iter(
-                cases.iter().map(|(key, signed)| Item { key: *key, signed }),
-            ))
-        };
         for size in (1..=40).chain([64, 100, 200, 400, 800, 1600, 5000]) {
             let mut batch = cases[..size].to_vec();
-            assert!(verify_cases(&batch), "size {size}");
+            assert_eq!(verify_cases(&batch), [true; 3], "size {size}");
             batch[comparison.rng.random_range(0..size)].1.message[0] ^= 1;
-            assert!(!verify_cases(&batch), "size {size}");
+            assert_eq!(verify_cases(&batch), [false; 3], "size {size}");
         }
     }
 }

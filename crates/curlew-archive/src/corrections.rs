@@ -6,7 +6,7 @@
 use curlew_types::{Height, WireCertificate};
 
 use crate::Time;
-use crate::reader::MAX_VIEW_INTERVAL;
+use crate::segment::MAX_VIEW_INTERVAL;
 
 /// Most consecutive views that count as backdated by faulty proposers.
 const MAX_BACKDATED_VIEW_COUNT: usize = 2_000;

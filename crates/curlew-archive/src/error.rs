@@ -1,6 +1,7 @@
 use std::path::PathBuf;
 
-use curlew_types::{Hash, Height, OperatorId};
+use curlew_storage::LoadError;
+use curlew_types::{Height, OperatorId};
 
 use crate::{Gap, Time};
 
@@ -10,16 +11,10 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 pub enum Error {
     #[error("{0} has no segment, expected the data directory of `curlew archive`")]
     Empty(PathBuf),
-    #[error("{path} has cluster_id {actual}, expected {expected}")]
-    ClusterMismatch {
-        path: PathBuf,
-        actual: Hash,
-        expected: Hash,
-    },
-    #[error("cannot read {path}: {reason}; a newer release may have written it")]
-    UnknownFormat { path: PathBuf, reason: String },
-    #[error("{path} is damaged: {reason}; move it out of the archive to treat its period as a gap")]
-    Damaged { path: PathBuf, reason: String },
+    #[error("{0}; move it out of the archive to treat its period as a gap")]
+    Damaged(LoadError),
+    #[error(transparent)]
+    Load(LoadError),
     #[error("the archived certificate of height {height} is invalid: {reason}")]
     InvalidCertificate { height: Height, reason: String },
     #[error(
@@ -58,4 +53,14 @@ pub enum Error {
     Client(#[from] curlew_client::Error),
     #[error(transparent)]
     Io(#[from] std::io::Error),
+}
+
+impl From<LoadError> for Error {
+    fn from(error: LoadError) -> Self {
+        match error {
+            LoadError::Damaged { .. } => Self::Damaged(error),
+            LoadError::Io(error) => Self::Io(error),
+            _ => Self::Load(error),
+        }
+    }
 }

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use curlew_table::{Entry, OriginId, Prefix, Table};
 use curlew_types::{Certificate, Cluster, Header};
 
-use crate::reader::verify_in_epoch;
 use crate::rollback::find_rollbacks;
+use crate::segment::verify_in_epoch;
 use crate::{Archive, Coverage, Result, Time};
 
 /// The first archived view that holds an entry.

@@ -2,17 +2,16 @@
 //! changes (`docs/history.md`).
 
 mod corrections;
-mod durations;
 mod error;
 mod history;
 mod monitor;
 mod reader;
 mod recorder;
+mod retention;
 mod revert;
 mod rollback;
 mod segment;
 mod time;
-mod uptimes;
 mod writer;
 
 pub use error::{Error, Result};

@@ -4,18 +4,16 @@ use std::num::NonZero;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use std::{fmt, fs, io, thread};
+use std::{fmt, io, thread};
 
 use curlew_client::chain::ClusterChain;
-use curlew_storage::files::add_path;
-use curlew_types::{Certificate, Cluster, Header, Height, WireCertificate, verify_certificate};
+use curlew_storage::FileDisk;
+use curlew_types::{Cluster, Header, Height, WireCertificate};
 
 use crate::corrections::{ClockCorrection, CorrectionFinder};
-use crate::segment::{Segment, Step, list_segments};
+use crate::segment::{MAX_VIEW_INTERVAL, Segment, Step, list_segments, verify_in_epoch};
 use crate::{Error, Result, Time};
 
-/// A longer interval between two archived views is a gap, whatever the archiver has recorded.
-pub(crate) const MAX_VIEW_INTERVAL: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// A period of which the archive holds only the net change, in the view at `end`.
@@ -101,7 +99,7 @@ impl Coverage {
         let header = &step.certificate.header;
         if let Some(previous) = self.height.filter(|previous| *previous >= header.height) {
             let reason = format!("height is {}, expected above {previous}", header.height);
-            return Err(segment.build_damage_error(reason));
+            return Err(segment.file.build_damage_error(reason).into());
         }
         let previous_index = std::mem::replace(&mut self.segment_index, segment.index);
         Ok(self.add_view(
@@ -121,10 +119,7 @@ pub struct Archive {
 impl Archive {
     /// `trusted` may be any epoch of the cluster: it authenticates the archived cluster files.
     pub fn open(directory: &Path, trusted: Cluster) -> Result<Self> {
-        let segments = match list_segments(directory) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
-            result => result?,
-        };
+        let segments = list_segments(&FileDisk::share(directory), &trusted)?;
         if segments.is_empty() {
             return Err(Error::Empty(directory.to_owned()));
         }
@@ -199,15 +194,12 @@ impl Archive {
 
     /// Returns no steps if retention has removed `segment`.
     pub(crate) fn read_steps(&self, segment: &Segment) -> Result<Vec<Step>> {
-        let bytes = match fs::read(&segment.path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
-            result => result.map_err(|error| add_path(error, "read", &segment.path))?,
-        };
-        let cluster_id = self.cluster.get_file().cluster_id;
-        let is_newest = self.segments.last() == Some(segment);
-        Ok(segment
-            .decode_contents(&bytes, cluster_id, is_newest)?
-            .steps)
+        match segment
+            .read_contents(self.segments.last().map(Segment::get_key) == Some(segment.get_key()))
+        {
+            Err(Error::Io(error)) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+            result => Ok(result?.0),
+        }
     }
 
     /// Uses all cores, since each certificate costs a pairing.
@@ -225,13 +217,4 @@ impl Archive {
             })
         })
     }
-}
-
-/// Verifies `wire` with the epoch of `cluster` that its header names.
-pub(crate) fn verify_in_epoch(wire: &WireCertificate, cluster: &Cluster) -> Result<Certificate> {
-    let epoch = cluster.select_epoch(wire.header.cluster_hash);
-    verify_certificate(wire.clone(), epoch).map_err(|error| Error::InvalidCertificate {
-        height: wire.header.height,
-        reason: error.to_string(),
-    })
 }

@@ -3,24 +3,27 @@
 //! The first frame holds the cluster id, and each later one the steps of one fsync. A segment
 //! depends on no other, so retention only removes files.
 
-use std::path::{Path, PathBuf};
-use std::{fs, io};
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use curlew_storage::files::add_path;
+use curlew_storage::Disk;
 use curlew_table::{Delta, Table};
-use curlew_types::frame::{FileFormat, Framing, HeaderError, Tail};
-use curlew_types::{Cluster, Hash, WireCertificate, encode_borsh};
+use curlew_types::frame::FileFormat;
+use curlew_types::{Certificate, Cluster, WireCertificate, verify_certificate};
 
-use crate::reader::verify_in_epoch;
 use crate::{Error, Result, Time};
 
+/// A longer interval between two archived views is a gap, whatever the archiver has recorded.
+pub(crate) const MAX_VIEW_INTERVAL: Duration = Duration::from_secs(3);
 const FORMAT: FileFormat = FileFormat {
     name: "archive segment",
     magic: *b"CURLEWAR",
     version: 1,
 };
 const NAME_PREFIX: &str = "segment-";
+const TEMPORARY_NAME: &str = ".tmp.tmp";
 /// Bounds the memory that forged views can take.
 const MAX_UNVERIFIED_RECORD_COUNT: usize = 100_000;
 
@@ -34,93 +37,62 @@ pub(crate) struct Step {
     pub delta: Vec<u8>,
 }
 
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone)]
 pub(crate) struct Segment {
     pub index: u64,
     /// The time of the first view.
     pub start: Time,
-    pub path: PathBuf,
+    pub file: curlew_storage::Segment,
 }
 
-pub(crate) struct Contents {
-    /// Not empty.
-    pub steps: Vec<Step>,
-    /// The length of the file without a torn last frame.
-    pub valid_length: usize,
-}
-
-pub(crate) fn encode_header(cluster_id: Hash) -> Vec<u8> {
-    [
-        FORMAT.encode_header(),
-        Framing::PACKED.encode(&cluster_id.0),
-    ]
-    .concat()
-}
-
-pub(crate) fn encode_frame(steps: &[Step]) -> Vec<u8> {
-    Framing::PACKED.encode(&encode_borsh(&steps))
-}
-
-/// Returns the segments of `directory`, oldest first.
-pub(crate) fn list_segments(directory: &Path) -> io::Result<Vec<Segment>> {
-    let mut segments = Vec::new();
-    for entry in fs::read_dir(directory).map_err(|error| add_path(error, "list", directory))? {
-        segments.extend(Segment::from_path(entry?.path()));
-    }
-    segments.sort_unstable();
+/// Returns the segments on `disk`, oldest first.
+pub(crate) fn list_segments(disk: &Arc<dyn Disk>, cluster: &Cluster) -> io::Result<Vec<Segment>> {
+    let parse_name = |name: String| {
+        let (index, start) = name.strip_prefix(NAME_PREFIX)?.split_once('-')?;
+        let mut segment = Segment::new(
+            disk,
+            cluster,
+            index.parse().ok()?,
+            Time(start.parse().ok()?),
+        );
+        segment.file.name = name;
+        Some(segment)
+    };
+    let mut segments = Vec::from_iter(disk.list_files()?.into_iter().filter_map(parse_name));
+    segments.sort_unstable_by_key(Segment::get_key);
     Ok(segments)
 }
 
 impl Segment {
-    pub fn new(directory: &Path, index: u64, start: Time) -> Self {
-        let path = directory.join(format!("{NAME_PREFIX}{index:08}-{}", start.0));
-        Self { index, start, path }
+    pub fn new(disk: &Arc<dyn Disk>, cluster: &Cluster, index: u64, start: Time) -> Self {
+        let name = format!("{NAME_PREFIX}{index:08}-{}", start.0);
+        let file = curlew_storage::Segment {
+            cluster_id: Some(cluster.get_file().cluster_id),
+            temporary_name: TEMPORARY_NAME.into(),
+            ..curlew_storage::Segment::new(disk, &name, FORMAT)
+        };
+        Self { index, start, file }
     }
 
-    fn from_path(path: PathBuf) -> Option<Self> {
-        let name = path.file_name()?.to_str()?;
-        let (index, start) = name.strip_prefix(NAME_PREFIX)?.split_once('-')?;
-        let (index, start) = (index.parse().ok()?, Time(start.parse().ok()?));
-        Some(Self { index, start, path })
+    pub fn get_key(&self) -> (u64, u64) {
+        (self.index, self.start.0)
     }
 
-    /// Decodes the file's `bytes`. Only a segment that `is_newest` may end in a torn frame.
-    pub fn decode_contents(
-        &self,
-        bytes: &[u8],
-        cluster_id: Hash,
-        is_newest: bool,
-    ) -> Result<Contents> {
-        let frames = FORMAT.strip_header(bytes).map_err(|error| match error {
-            HeaderError::Damaged { .. } => self.build_damage_error(error),
-            HeaderError::UnknownVersion { .. } => self.build_format_error(error),
-        })?;
-        let scan = Framing::PACKED.scan(frames);
-        let is_valid_tail = scan.tail == Tail::Empty || is_newest && scan.tail != Tail::LaterFrame;
-        if scan.payloads.len() < 2 || !is_valid_tail {
-            return Err(
-                self.build_damage_error(format!("frame {} is invalid", scan.payloads.len()))
-            );
+    /// Like [`Self::decode_contents`], and reads the file without a sync.
+    pub fn read_contents(&self, is_newest: bool) -> Result<(Vec<Step>, u64)> {
+        self.decode_contents(&self.file.disk.read_file(&self.file.name)?, is_newest)
+    }
+
+    /// Returns at least one step of the file's `bytes`, and the offset of the next frame. Only a
+    /// segment that `is_newest` may end in a torn frame.
+    pub fn decode_contents(&self, bytes: &[u8], is_newest: bool) -> Result<(Vec<Step>, u64)> {
+        let contents = self.file.decode::<Vec<Step>>(bytes)?;
+        let steps = Vec::from_iter(contents.records.into_iter().flatten());
+        if steps.is_empty() || contents.is_torn && !is_newest {
+            let reason = format!("the frame at offset {} is invalid", contents.length);
+            return Err(self.file.build_damage_error(reason).into());
         }
-        let actual: Hash = self.decode_payload(scan.payloads[0])?;
-        if actual != cluster_id {
-            return Err(Error::ClusterMismatch {
-                path: self.path.clone(),
-                actual,
-                expected: cluster_id,
-            });
-        }
-        let mut steps = Vec::new();
-        for payload in &scan.payloads[1..] {
-            steps.extend(self.decode_payload::<Vec<Step>>(payload)?);
-        }
-        if steps.is_empty() {
-            return Err(self.build_damage_error("it holds no view"));
-        }
-        Ok(Contents {
-            steps,
-            valid_length: bytes.len() - frames.len() + scan.valid_length,
-        })
+        Ok((steps, contents.length))
     }
 
     /// Calls `visit` with the table of each step, whose root equals its header's, and returns the
@@ -135,10 +107,10 @@ impl Segment {
         for step in steps {
             let header = &step.certificate.header;
             let convert_error = |error| match error {
-                curlew_table::Error::JoinMismatch { .. } => {
-                    self.build_damage_error(format!("at height {}, {error}", header.height))
-                }
-                _ => self.build_format_error(error),
+                curlew_table::Error::JoinMismatch { .. } => self
+                    .file
+                    .build_damage_error(format!("at height {}, {error}", header.height)),
+                _ => self.file.build_format_error(error),
             };
             let record_count = Delta::read_record_count(&step.delta).map_err(convert_error)?;
             unverified_count = unverified_count.saturating_add(record_count);
@@ -153,23 +125,13 @@ impl Segment {
         }
         Ok(table)
     }
+}
 
-    fn decode_payload<T: BorshDeserialize>(&self, payload: &[u8]) -> Result<T> {
-        borsh::from_slice(payload).map_err(|error| self.build_format_error(error))
-    }
-
-    /// An intact frame that does not decode is no damage, since a newer release may have written it.
-    fn build_format_error(&self, reason: impl ToString) -> Error {
-        Error::UnknownFormat {
-            path: self.path.clone(),
-            reason: reason.to_string(),
-        }
-    }
-
-    pub fn build_damage_error(&self, reason: impl ToString) -> Error {
-        Error::Damaged {
-            path: self.path.clone(),
-            reason: reason.to_string(),
-        }
-    }
+/// Verifies `wire` with the epoch of `cluster` that its header names.
+pub(crate) fn verify_in_epoch(wire: &WireCertificate, cluster: &Cluster) -> Result<Certificate> {
+    let epoch = cluster.select_epoch(wire.header.cluster_hash);
+    verify_certificate(wire.clone(), epoch).map_err(|error| Error::InvalidCertificate {
+        height: wire.header.height,
+        reason: error.to_string(),
+    })
 }

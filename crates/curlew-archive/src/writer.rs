@@ -1,20 +1,17 @@
 //! Appends views to the newest segment, starts segments and removes expired ones.
 
-use std::fs::{self, File};
-use std::io::{self, Write};
-use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use curlew_client::chain::{ClusterChain, save_files};
-use curlew_storage::files::{self, add_path};
+use curlew_storage::{Disk, FileDisk, SegmentLog};
 use curlew_table::Table;
 use curlew_types::{Cluster, View};
 
-use crate::durations::SegmentDurations;
-use crate::reader::{MAX_VIEW_INTERVAL, verify_in_epoch};
-use crate::segment::{Segment, Step, encode_frame, encode_header, list_segments};
-use crate::uptimes::SegmentUptimes;
+use crate::retention::Retention;
+use crate::segment::{MAX_VIEW_INTERVAL, Segment, Step, list_segments, verify_in_epoch};
 use crate::{Error, Result, Time};
 
 /// Views without a change are stored this often, as evidence that nothing was missed.
@@ -50,11 +47,10 @@ pub(crate) struct Statistics {
 
 /// A locked archive directory.
 pub struct ArchiveWriter {
-    directory: PathBuf,
+    disk: Arc<dyn Disk>,
     retention: Duration,
     segments: Vec<Segment>,
-    durations: SegmentDurations,
-    uptimes: SegmentUptimes,
+    ages: Retention,
     open_segment: Option<OpenSegment>,
     /// The greatest timestamp, as far as time has elapsed for it.
     time: Time,
@@ -67,15 +63,13 @@ pub struct ArchiveWriter {
     last_gap_end: Option<Time>,
     view_count: u64,
     gap_count: u64,
-    _lock: File,
 }
 
 struct OpenSegment {
     segment: Segment,
-    file: File,
+    log: SegmentLog,
     newest_view: View,
-    /// The durable length of the file, and the length at which the segment ends.
-    length: u64,
+    /// The length at which the segment ends.
     max_length: u64,
     unwritten_steps: Vec<Step>,
 }
@@ -83,15 +77,16 @@ struct OpenSegment {
 impl ArchiveWriter {
     /// Locks `directory`, and continues its newest segment. A damaged one is left as it is.
     pub fn open(directory: &Path, cluster: &Cluster, retention: Duration) -> Result<Self> {
-        let lock = files::lock_data_directory(directory)?;
-        let segments = list_segments(directory)?;
-        let max_duration = retention / MIN_SEGMENTS_PER_RETENTION;
+        Self::open_disk(FileDisk::lock(directory)?, cluster, retention)
+    }
+
+    /// Like [`Self::open`].
+    pub fn open_disk(disk: Arc<dyn Disk>, cluster: &Cluster, retention: Duration) -> Result<Self> {
+        let segments = list_segments(&disk, cluster)?;
         let mut writer = Self {
-            _lock: lock,
-            directory: directory.to_owned(),
+            ages: Retention::load(&disk, &segments, retention / MIN_SEGMENTS_PER_RETENTION)?,
+            disk,
             retention,
-            durations: SegmentDurations::load(directory, &segments, max_duration)?,
-            uptimes: SegmentUptimes::load(directory)?,
             segments,
             open_segment: None,
             time: Time::default(),
@@ -103,13 +98,19 @@ impl ArchiveWriter {
             gap_count: 0,
         };
         if let Some(segment) = writer.segments.last().cloned() {
-            let cluster = ClusterChain::load(cluster.clone(), directory).get_newest();
+            let cluster =
+                ClusterChain::load(cluster.clone(), &writer.disk.get_path("")).get_newest();
             match writer.recover_segment(segment, &cluster) {
-                Err(error @ Error::Damaged { .. }) => tracing::warn!("{error}"),
+                Err(error @ Error::Damaged(_)) => tracing::warn!("{error}"),
                 result => result?,
             }
         }
-        remove_temporary_files(directory)?;
+        for name in writer.disk.list_files()? {
+            // A crash has left it.
+            if name.starts_with(".tmp") && name.ends_with(".tmp") {
+                writer.disk.remove_file(&name)?;
+            }
+        }
         writer.remove_expired_segments()?;
         Ok(writer)
     }
@@ -121,7 +122,7 @@ impl ArchiveWriter {
 
     pub(crate) fn get_statistics(&self) -> Statistics {
         let start = self.segments.first().map_or(self.time, |first| first.start);
-        let space = nix::sys::statvfs::statvfs(&self.directory).ok();
+        let space = nix::sys::statvfs::statvfs(&self.disk.get_path("")).ok();
         Statistics {
             view_count: self.view_count,
             gap_count: self.gap_count,
@@ -138,33 +139,30 @@ impl ArchiveWriter {
         views: impl IntoIterator<Item = ReceivedView>,
         cluster: &Cluster,
     ) -> Result<Self> {
-        if let Some(open) = self.open_segment.take_if(|open| !open.is_at_path()) {
-            let path = open.segment.path.display();
-            tracing::warn!(%path, "the open segment was moved, removed or changed: starting another");
+        if let Some(open) = self.open_segment.take_if(|open| !open.log.is_intact()) {
+            let path = open.segment.file.get_path();
+            tracing::warn!(
+                ?path,
+                "the open segment was moved, removed or changed: starting another"
+            );
         }
         for received in views {
             self.add_view(received, cluster)?;
         }
-        self.flush_steps(cluster)?;
+        self.flush_steps()?;
         Ok(self)
     }
 
     fn recover_segment(&mut self, segment: Segment, cluster: &Cluster) -> Result<()> {
-        let bytes = files::read_durable(&segment.path)?;
-        let contents = segment.decode_contents(&bytes, cluster.get_file().cluster_id, true)?;
-        let steps = contents.steps;
+        let bytes = self.disk.read_durable(&segment.file.name)?;
+        let (steps, length) = segment.decode_contents(&bytes, true)?;
         let table = segment.replay_steps(&steps, cluster, |_, _| Ok(()))?;
         let certificate = verify_in_epoch(&steps[steps.len() - 1].certificate, cluster)?;
         self.time = Time::from_header(certificate.get_header());
-        let view =
-            View::new(certificate, table).map_err(|error| segment.build_damage_error(error))?;
-        self.durations.recover_duration(&segment, &steps);
-        self.open_segment = Some(OpenSegment::open(
-            segment,
-            &steps[0],
-            contents.valid_length,
-            view,
-        )?);
+        let view = View::new(certificate, table)
+            .map_err(|error| segment.file.build_damage_error(error))?;
+        self.ages.recover_duration(&segment, &steps);
+        self.open_segment = Some(OpenSegment::open(segment, &steps[0], length, view)?);
         Ok(())
     }
 
@@ -208,11 +206,11 @@ impl ArchiveWriter {
         // A new epoch may remove entries, which a delta cannot express.
         if let Some(open) = &mut self.open_segment
             && open.newest_view.get_height().epoch == view.get_height().epoch
-            && open.length < open.max_length
+            && open.log.get_length() < open.max_length
             && self
                 .time
                 .get_duration_since(open.segment.start)
-                .max(self.durations.get_duration(&open.segment))
+                .max(self.ages.get_duration(&open.segment))
                 < self.retention / MIN_SEGMENTS_PER_RETENTION
         {
             let step = build_step(open.newest_view.get_table());
@@ -227,7 +225,7 @@ impl ArchiveWriter {
         let elapsed = self.received_at.map(|previous| received_at - previous);
         self.received_at = self.received_at.max(Some(received_at));
         if let Some(open) = &self.open_segment {
-            self.durations
+            self.ages
                 .add_duration(&open.segment, elapsed.unwrap_or_default());
         }
         let limit = elapsed.map(|elapsed| {
@@ -239,62 +237,67 @@ impl ArchiveWriter {
     }
 
     fn start_segment(&mut self, step: Step, view: View, cluster: &Cluster) -> io::Result<()> {
-        self.flush_steps(cluster)?;
+        self.flush_steps()?;
         self.open_segment = None;
         let index = (self.segments.last()).map_or(0, |last| last.index.saturating_add(1));
-        let segment = Segment::new(&self.directory, index, self.view_time);
-        let mut bytes = encode_header(cluster.get_file().cluster_id);
-        bytes.extend(encode_frame(std::slice::from_ref(&step)));
-        self.write_or_free_space(cluster, |writer| {
-            save_files(cluster, &writer.directory)?;
-            files::write_new(&segment.path, &bytes)
+        let segment = Segment::new(&self.disk, cluster, index, self.view_time);
+        let length = self.write_or_free_space(|writer| {
+            save_files(cluster, &writer.disk.get_path(""))?;
+            segment.file.replace([std::slice::from_ref(&step)])
         })?;
         self.segments.push(segment.clone());
-        self.durations.save(&self.segments);
-        self.uptimes.add_last_segment(&self.segments);
-        self.open_segment = Some(OpenSegment::open(segment, &step, bytes.len(), view)?);
+        self.ages.add_last_segment(&self.segments);
+        self.open_segment = Some(OpenSegment::open(segment, &step, length, view)?);
         Ok(())
     }
 
-    fn flush_steps(&mut self, cluster: &Cluster) -> io::Result<()> {
-        self.write_or_free_space(cluster, |writer| {
+    fn flush_steps(&mut self) -> io::Result<()> {
+        self.write_or_free_space(|writer| {
             (writer.open_segment.as_mut()).map_or(Ok(()), OpenSegment::flush_steps)
         })
     }
 
     /// Repeats `write` while the disk is full and the oldest segment has only expired timestamps.
     /// The nodes' clocks may be wrong, so such a segment goes only to make room.
-    fn write_or_free_space(
+    fn write_or_free_space<T>(
         &mut self,
-        cluster: &Cluster,
-        write: impl Fn(&mut Self) -> io::Result<()>,
-    ) -> io::Result<()> {
+        write: impl Fn(&mut Self) -> io::Result<T>,
+    ) -> io::Result<T> {
         loop {
             match write(self) {
-                Err(error) if is_disk_full(&error) && self.has_oldest_segment_expired(cluster) => {
-                    remove_file(&self.segments.remove(0).path)?;
+                Err(error) if is_disk_full(&error) && self.has_oldest_segment_expired() => {
+                    self.disk.remove_file(&self.segments.remove(0).file.name)?;
                 }
                 result => return result,
             }
         }
     }
 
-    fn has_oldest_segment_expired(&self, cluster: &Cluster) -> bool {
-        let open = self.open_segment.as_ref().map(|open| &open.segment);
-        let Some(oldest) = self.segments.first().filter(|oldest| Some(*oldest) != open) else {
+    fn has_oldest_segment_expired(&self) -> bool {
+        let open = self
+            .open_segment
+            .as_ref()
+            .map(|open| open.segment.get_key());
+        let Some(oldest) = self
+            .segments
+            .first()
+            .filter(|oldest| Some(oldest.get_key()) != open)
+        else {
             return false;
         };
-        let now = (self.uptimes.compute_min_time(oldest))
+        let now = (self.ages.compute_min_time(oldest))
             .map_or(self.timestamp, |time| time.min(self.timestamp));
         let has_expired = |time| now.get_duration_since(time) > self.retention;
-        match fs::read(&oldest.path) {
-            Ok(bytes) => (oldest.decode_contents(&bytes, cluster.get_file().cluster_id, true))
-                .is_ok_and(|contents| {
-                    has_expired(oldest.start)
-                        && (contents.steps.iter())
-                            .all(|step| has_expired(Time::from_header(&step.certificate.header)))
-                }),
-            Err(error) => error.kind() == io::ErrorKind::NotFound,
+        match oldest.read_contents(true) {
+            Ok((steps, _)) => {
+                has_expired(oldest.start)
+                    && (steps.iter())
+                        .all(|step| has_expired(Time::from_header(&step.certificate.header)))
+            }
+            // An operator may have moved the file away already.
+            Err(error) => {
+                matches!(error, Error::Io(error) if error.kind() == io::ErrorKind::NotFound)
+            }
         }
     }
 
@@ -303,11 +306,11 @@ impl ArchiveWriter {
         while let [oldest, later @ ..] = &self.segments[..]
             && later
                 .iter()
-                .map(|segment| self.durations.get_duration(segment))
+                .map(|segment| self.ages.get_duration(segment))
                 .sum::<Duration>()
                 > self.retention
         {
-            remove_file(&oldest.path)?;
+            self.disk.remove_file(&oldest.file.name)?;
             self.segments.remove(0);
         }
         Ok(())
@@ -319,51 +322,24 @@ impl OpenSegment {
     fn open(
         segment: Segment,
         first_step: &Step,
-        length: usize,
+        length: u64,
         newest_view: View,
     ) -> io::Result<Self> {
-        let open_file = || {
-            let file = File::options().append(true).open(&segment.path)?;
-            file.set_len(length as u64)?;
-            file.sync_all().map(|()| file)
-        };
         let max_bytes = MIN_SEGMENT_BYTES.max(first_step.delta.len() * SEGMENT_SIZE_FACTOR);
         Ok(Self {
-            file: open_file().map_err(|error| add_path(error, "open", &segment.path))?,
+            log: segment.file.open_log(length)?,
             segment,
             newest_view,
-            length: length as u64,
             max_length: max_bytes as u64,
             unwritten_steps: Vec::new(),
         })
     }
 
-    /// Whether the segment's path still names the open file, with the length that was written.
-    fn is_at_path(&self) -> bool {
-        let metadata = (self.file.metadata().ok()).zip(self.segment.path.metadata().ok());
-        metadata.is_some_and(|(open, named)| {
-            (open.dev(), open.ino(), self.length) == (named.dev(), named.ino(), named.len())
-        })
-    }
-
-    /// Writes one frame per fsync, so that a crash can tear only the last frame. A failed call
-    /// removes its frame, and the next one writes it again.
     fn flush_steps(&mut self) -> io::Result<()> {
-        if self.unwritten_steps.is_empty() {
-            return Ok(());
+        if !self.unwritten_steps.is_empty() {
+            self.log.append_record(&self.unwritten_steps)?;
+            self.unwritten_steps.clear();
         }
-        let frame = encode_frame(&self.unwritten_steps);
-        (self.file.write_all(&frame))
-            .and_then(|()| self.file.sync_data())
-            .or_else(|error| {
-                self.file
-                    .set_len(self.length)
-                    .map_err(io::Error::other)
-                    .and(Err(error))
-            })
-            .map_err(|error| add_path(error, "append to", &self.segment.path))?;
-        self.length += frame.len() as u64;
-        self.unwritten_steps.clear();
         Ok(())
     }
 }
@@ -377,25 +353,4 @@ fn is_disk_full(error: &io::Error) -> bool {
         error.kind(),
         io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded
     )
-}
-
-/// Removes what a crash in [`files::write_new`] has left.
-fn remove_temporary_files(directory: &Path) -> io::Result<()> {
-    for entry in fs::read_dir(directory)? {
-        let name = entry?.file_name();
-        if (name.to_str()).is_some_and(|name| name.starts_with(".tmp") && name.ends_with(".tmp")) {
-            remove_file(&directory.join(name))?;
-        }
-    }
-    Ok(())
-}
-
-/// An operator may have moved the file away already.
-fn remove_file(path: &Path) -> io::Result<()> {
-    match fs::remove_file(path) {
-        Err(error) if error.kind() != io::ErrorKind::NotFound => {
-            Err(add_path(error, "remove", path))
-        }
-        _ => Ok(()),
-    }
 }

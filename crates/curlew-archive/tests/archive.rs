@@ -10,7 +10,9 @@ use curlew_archive::{
     TimeExpression, parse_duration,
 };
 use curlew_client::{PlannedChange, VersionTag};
+use curlew_storage::{Disk, LoadError};
 use curlew_table::{Entry, Prefix, Record, Route, Table};
+use curlew_test_disk::{SimulatedDisk, inject_each_failure};
 use curlew_types::frame::Framing;
 use curlew_types::genesis::{Generated, Spec, generate_cluster};
 use curlew_types::{
@@ -423,10 +425,7 @@ fn keep_damaged_segment_and_start_another() {
     fixture.restart_writer();
     fixture.archive_view(6, &[]);
     assert_eq!(fs::read(&path).unwrap(), bytes);
-    assert!(matches!(
-        fixture.read_history(0),
-        Err(Error::Damaged { .. })
-    ));
+    assert!(matches!(fixture.read_history(0), Err(Error::Damaged(_))));
     fs::remove_file(path).unwrap();
     assert_eq!(fixture.read_history(0).unwrap(), [(6, Some(5))]);
 }
@@ -451,7 +450,7 @@ fn refuse_forged_route_in_every_query() {
         ] {
             match error {
                 Error::InvalidCertificate { .. } if is_root_forged => {}
-                Error::Damaged { .. } if !is_root_forged => {}
+                Error::Damaged(_) if !is_root_forged => {}
                 _ => panic!("{error}"),
             }
         }
@@ -501,10 +500,7 @@ fn refuse_history_whose_last_change_was_removed() {
     fixture.archive_view(2, &[]);
     fixture.archive_view(3, &[(2, 0, Some(20))]);
     fixture.edit_steps(|steps| steps[2].2 = steps[1].2.clone());
-    assert!(matches!(
-        fixture.read_history(0),
-        Err(Error::Damaged { .. })
-    ));
+    assert!(matches!(fixture.read_history(0), Err(Error::Damaged(_))));
 }
 
 #[test]
@@ -982,7 +978,7 @@ fn refuse_and_keep_segment_with_unknown_record() {
             fixture.read_history(0).err(),
         ] {
             assert!(
-                matches!(error, Some(Error::UnknownFormat { .. })),
+                matches!(error, Some(Error::Load(LoadError::UnknownFormat { .. }))),
                 "{error:?}"
             );
         }
@@ -1054,7 +1050,10 @@ fn refuse_second_writer_and_other_cluster() {
     assert!(matches!(result, Err(Error::Io(_))));
     fixture.writer = None;
     let result = ArchiveWriter::open(fixture.directory.path(), &Fixture::new().cluster, RETENTION);
-    assert!(matches!(result, Err(Error::ClusterMismatch { .. })));
+    assert!(matches!(
+        result,
+        Err(Error::Load(LoadError::ClusterMismatch { .. }))
+    ));
 }
 
 #[test]
@@ -1088,4 +1087,51 @@ fn parse_times_and_durations() {
     }
     assert_eq!(parse_duration("7d"), Ok(Duration::from_secs(604_800)));
     assert!(parse_duration("0s").is_err() && parse_duration("7").is_err());
+}
+
+#[test]
+fn keep_confirmed_views_after_each_disk_failure() {
+    let mut fixture = Fixture::new();
+    // The views span two segments.
+    let views = [0, 3, 6, 9, 12, 15].map(|time_s| {
+        (
+            time_s,
+            fixture.certify_view(time_s, &[(1, time_s as u8, Some(10))]),
+        )
+    });
+    fixture.writer = None;
+    let (cluster, directory) = (&fixture.cluster, fixture.directory.path());
+    let run_writer = |disk: &Arc<SimulatedDisk>, confirmed_count: &mut usize| -> Result<()> {
+        let mut writer = ArchiveWriter::open_disk(disk.clone(), cluster, RETENTION)?;
+        let stored_height = writer.get_view().map(View::get_height).unwrap_or_default();
+        assert!(stored_height.sequence as usize >= *confirmed_count);
+        *confirmed_count = stored_height.sequence as usize;
+        for (time_s, view) in &views[*confirmed_count..] {
+            let received = ReceivedView {
+                view: view.clone(),
+                is_transfer: false,
+                is_first_of_subscription: false,
+                received_at: fixture.started_at + Duration::from_secs(*time_s),
+            };
+            writer = writer.write_views([received], cluster)?;
+            *confirmed_count += 1;
+        }
+        Ok(())
+    };
+    inject_each_failure(2, |disk, start_countdown| {
+        let mut confirmed_count = 0;
+        disk.set_directory(directory);
+        start_countdown();
+        let result = run_writer(disk, &mut confirmed_count);
+        assert!(matches!(result, Ok(()) | Err(Error::Io(_))), "{result:?}");
+        disk.set_failure_countdown(None);
+        disk.lose_power();
+        run_writer(disk, &mut confirmed_count).unwrap();
+        disk.lose_power();
+        for name in disk.list_files().unwrap() {
+            fs::write(directory.join(&name), disk.read_file(&name).unwrap()).unwrap();
+        }
+        assert_eq!(fixture.open_archive().verify_views().unwrap().view_count, 6);
+        (fixture.list_segments().iter()).for_each(|path| fs::remove_file(path).unwrap());
+    });
 }

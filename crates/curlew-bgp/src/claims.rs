@@ -4,30 +4,12 @@
 //! gateway records each route in a log before it submits it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::File;
-use std::io::{self, Write};
 use std::ops::Range;
-use std::path::{Path, PathBuf};
-use std::time::Instant;
 
 use curlew_client::VersionTag;
-use curlew_storage::files;
 use curlew_table::{Entry, OriginId, Prefix, Route};
-use curlew_types::frame::{FileFormat, Framing, Tail};
 use curlew_types::{View, encode_borsh};
 
-use crate::retry::STORE_RETRY_INTERVAL;
-
-const FORMAT: FileFormat = FileFormat {
-    name: "BGP import log",
-    magic: *b"CURLEWBG",
-    version: 4,
-};
-const FILE_NAME: &str = "imported";
-/// Disk space that stays allocated behind the log's end: the records of about 80,000 changes.
-const RESERVED_BYTES: u64 = 16 << 20;
-/// The log is rewritten when it has this many records more than four for each claim.
-const COMPACTION_RECORD_COUNT: usize = 100_000;
 /// Most routes in [`Claim::earlier`].
 const MAX_EARLIER_ROUTE_COUNT: usize = 9;
 
@@ -224,9 +206,6 @@ fn compute_filter_bits(route: &Route) -> [u64; 4] {
     (crc32fast::hash(&encode_borsh(route)).to_le_bytes()).map(|byte| 1 << (byte % 64))
 }
 
-/// A prefix with its claim and its overridden route.
-type Record = (Prefix, Claim, Option<Route>);
-
 /// The importer writes the claims, and the exporter reads them.
 #[derive(Default)]
 pub struct Claims {
@@ -296,22 +275,27 @@ impl Claims {
         (overridden.into_iter()).chain(claimed.filter(move |_| overridden.is_none()))
     }
 
-    fn count_records(&self) -> usize {
+    pub fn count_records(&self) -> usize {
         self.by_prefix.len() + self.overridden_routes.len()
     }
 
-    /// Encodes the [`Record`] of each of `prefixes`.
-    fn encode_frame(&self, prefixes: &BTreeSet<Prefix>) -> Vec<u8> {
-        let get_record = |prefix| {
+    pub fn take_unsaved_prefixes(&mut self) -> BTreeSet<Prefix> {
+        std::mem::take(&mut self.unsaved_prefixes)
+    }
+
+    /// Returns the claim and the overridden route of each of `prefixes`.
+    pub fn list_records(
+        &self,
+        prefixes: &BTreeSet<Prefix>,
+    ) -> Vec<(Prefix, &Claim, Option<&Route>)> {
+        let get_record = |&prefix| {
             (
                 prefix,
-                self.get_claim(prefix),
-                self.overridden_routes.get(prefix),
+                self.get_claim(&prefix),
+                self.overridden_routes.get(&prefix),
             )
         };
-        Framing::PACKED.encode(&encode_borsh(&Vec::from_iter(
-            prefixes.iter().map(get_record),
-        )))
+        prefixes.iter().map(get_record).collect()
     }
 
     /// Sets a claim that follows from `view`, with the rank of the prefix in it.
@@ -338,204 +322,4 @@ impl Claims {
             .map(|(prefix, _)| *prefix)
             .chain(self.overridden_routes.keys().copied())
     }
-}
-
-/// Frames of [`Record`]s. The last record of a prefix counts.
-pub struct ClaimLog {
-    path: PathBuf,
-    /// `None` while the log needs a snapshot: it is missing or of an earlier format, or a write has failed.
-    file: Option<File>,
-    retry_at: Instant,
-    record_count: usize,
-    directory_lock: File,
-}
-
-impl ClaimLog {
-    pub fn open(directory: &Path) -> io::Result<(Self, Claims)> {
-        let directory_lock = files::lock_data_directory(directory)?;
-        let path = directory.join(FILE_NAME);
-        let stored = read_log(&path)?;
-        let log = Self {
-            // A snapshot would not fit on a full disk, where this file has reserved space.
-            file: (stored.valid_length).and_then(|length| open_for_append(&path, length).ok()),
-            retry_at: Instant::now(),
-            path,
-            record_count: stored.record_count,
-            directory_lock,
-        };
-        Ok((log, stored.claims))
-    }
-
-    /// Whether the last call of [`Self::save_changes`] has made all claims durable.
-    pub fn is_complete(&self) -> bool {
-        self.file.is_some()
-    }
-
-    /// Makes every change of `claims` durable. After a failure it does nothing for
-    /// `STORE_RETRY_INTERVAL`, and then writes all claims.
-    pub fn save_changes(&mut self, claims: &mut Claims) -> io::Result<()> {
-        let prefixes = std::mem::take(&mut claims.unsaved_prefixes);
-        if Instant::now() < self.retry_at {
-            return Ok(());
-        }
-        let result = self.write_records(&prefixes, claims);
-        self.file.take_if(|file| !files::has_path(file, &self.path));
-        if result.is_err() && self.file.is_none() {
-            self.retry_at = Instant::now() + STORE_RETRY_INTERVAL;
-        }
-        result
-    }
-
-    fn write_records(&mut self, prefixes: &BTreeSet<Prefix>, claims: &Claims) -> io::Result<()> {
-        let Some(mut file) = (self.file.take()).filter(|file| files::has_path(file, &self.path))
-        else {
-            return self.write_snapshot(claims);
-        };
-        if !prefixes.is_empty() {
-            (file.write_all(&claims.encode_frame(prefixes)))
-                .and_then(|()| file.sync_data())
-                .map_err(|error| files::add_path(error, "write", &self.path))?;
-            files::reserve_space(&file, RESERVED_BYTES).ok();
-        }
-        self.file = Some(file);
-        self.record_count += prefixes.len();
-        if self.record_count > 4 * claims.count_records() + COMPACTION_RECORD_COUNT {
-            // If the snapshot does not fit, the appends go on until the next attempt.
-            self.record_count = 4 * claims.count_records();
-            self.write_snapshot(claims)?;
-        }
-        Ok(())
-    }
-
-    fn write_snapshot(&mut self, claims: &Claims) -> io::Result<()> {
-        let directory = files::get_parent_directory(&self.path);
-        if !files::has_path(&self.directory_lock, directory) {
-            self.directory_lock = files::lock_data_directory(directory)?;
-        }
-        let prefixes = claims
-            .iter_prefixes()
-            .chain(claims.overridden_routes.keys().copied());
-        let frame = claims.encode_frame(&prefixes.collect());
-        let bytes = [FORMAT.encode_header(), frame].concat();
-        files::write_atomically(&self.path, &bytes)?;
-        // The replaced file releases its space first.
-        self.file = None;
-        self.file = Some(open_for_append(&self.path, bytes.len() as u64)?);
-        self.record_count = claims.count_records();
-        Ok(())
-    }
-}
-
-/// Removes what follows `valid_length`, which is a torn append.
-fn open_for_append(path: &Path, valid_length: u64) -> io::Result<File> {
-    let file = (File::options().append(true).open(path))
-        .map_err(|error| files::add_path(error, "open", path))?;
-    // Any truncation releases the reserve.
-    if file.metadata()?.len() > valid_length {
-        (file.set_len(valid_length).and_then(|()| file.sync_data()))
-            .map_err(|error| files::add_path(error, "truncate", path))?;
-    }
-    // Without the reserve, a full disk only stops the announcements earlier.
-    files::reserve_space(&file, RESERVED_BYTES).ok();
-    Ok(file)
-}
-
-/// Reads the claims in `directory` without its lock. The log may end in an unfinished append.
-pub fn read_claims(directory: &Path) -> io::Result<Claims> {
-    Ok(read_log(&directory.join(FILE_NAME))?.claims)
-}
-
-#[derive(Default)]
-struct StoredLog {
-    claims: Claims,
-    record_count: usize,
-    /// The end of the last whole frame, if the file has the current format.
-    valid_length: Option<u64>,
-}
-
-fn read_log(path: &Path) -> io::Result<StoredLog> {
-    match files::read_durable(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(StoredLog::default()),
-        result => decode_log(&result?).map_err(|error| files::add_path(error, "read", path)),
-    }
-}
-
-fn decode_log(bytes: &[u8]) -> io::Result<StoredLog> {
-    let (mut claims, mut record_count) = (Claims::default(), 0);
-    let format = ((1..FORMAT.version).map(|version| FileFormat { version, ..FORMAT }))
-        .find(|format| format.strip_header(bytes).is_ok())
-        .unwrap_or(FORMAT);
-    let scan = Framing::PACKED.scan(format.strip_header(bytes).map_err(io::Error::other)?);
-    // Only the last append can be torn: the first frame was written atomically.
-    if scan.tail == Tail::LaterFrame || scan.payloads.is_empty() {
-        return Err(io::Error::other(
-            "a frame has an invalid checksum; delete the file, and see \"Stored state\" in docs/bgp.md",
-        ));
-    }
-    for payload in scan.payloads {
-        let records = match format.version {
-            1 => decode_version_1(payload)?,
-            2 => decode_version_2(payload)?,
-            3 => decode_version_3(payload)?,
-            _ => borsh::from_slice(payload)?,
-        };
-        record_count += records.len();
-        for (prefix, mut claim, overridden_route) in records {
-            if format.version == 1 {
-                // Only an earlier record shows that the gateway has submitted `certified` itself.
-                let previous = claims.get_claim(&prefix);
-                claim
-                    .earlier
-                    .extend(claim.certified.clone().filter(|route| {
-                        previous.submitted.contains(&claim.certified)
-                            || previous.earlier.contains(route)
-                    }));
-            }
-            claims.set_claim(prefix, claim);
-            claims.set_overridden_route(prefix, overridden_route.as_ref());
-            claims.unsaved_prefixes.clear();
-        }
-    }
-    Ok(StoredLog {
-        claims,
-        record_count,
-        valid_length: (format.version == FORMAT.version)
-            .then_some((FORMAT.encode_header().len() + scan.valid_length) as u64),
-    })
-}
-
-fn decode_version_1(payload: &[u8]) -> io::Result<Vec<Record>> {
-    let build_record = |(prefix, certified, submitted)| {
-        let claim = Claim {
-            certified,
-            submitted,
-            ..Claim::default()
-        };
-        (prefix, claim, None)
-    };
-    let records: Vec<_> = borsh::from_slice(payload)?;
-    Ok(records.into_iter().map(build_record).collect())
-}
-
-fn decode_version_2(payload: &[u8]) -> io::Result<Vec<Record>> {
-    let build_record = |(prefix, certified, submitted, earlier, operator_id)| {
-        let claim = Claim {
-            certified,
-            submitted,
-            earlier,
-            operator_id,
-            ..Claim::default()
-        };
-        (prefix, claim, None)
-    };
-    let records: Vec<_> = borsh::from_slice(payload)?;
-    Ok(records.into_iter().map(build_record).collect())
-}
-
-fn decode_version_3(payload: &[u8]) -> io::Result<Vec<Record>> {
-    let records: Vec<_> = borsh::from_slice(payload)?;
-    Ok((records
-        .into_iter()
-        .map(|(prefix, claim)| (prefix, claim, None)))
-    .collect())
 }

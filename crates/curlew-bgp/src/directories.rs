@@ -8,7 +8,7 @@ use curlew_client::Client;
 use curlew_storage::files::add_path;
 use curlew_table::{Prefix, Route};
 
-use crate::claims::read_claims;
+use crate::claim_log::read_claims;
 use crate::ownership::yields_to;
 
 pub fn get_gateways_directory(client: &Client) -> PathBuf {

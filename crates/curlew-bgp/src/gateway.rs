@@ -19,7 +19,8 @@ use tokio::task::{JoinSet, block_in_place};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::GatewayConfig;
-use crate::claims::{ClaimLog, Claims};
+use crate::claim_log::ClaimLog;
+use crate::claims::Claims;
 use crate::directories::get_gateways_directory;
 use crate::handshake::{Connection, HANDSHAKE_TIMEOUT, Parameters, has_notification, open_session};
 use crate::import::{Importer, wait_for_fresh_view};

@@ -18,7 +18,8 @@ use tokio::sync::watch;
 use tokio::task::block_in_place;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until};
 
-use crate::claims::{Claim, ClaimLog, Claims};
+use crate::claim_log::ClaimLog;
+use crate::claims::{Claim, Claims};
 use crate::ownership::{Action, select_action};
 use crate::retry::retry_read;
 use crate::rib::Announcement;
@@ -228,7 +229,7 @@ impl Importer {
     }
 
     fn save_claims(&mut self, claims: &mut Claims) {
-        if let Err(error) = self.log.save_changes(claims) {
+        if let Err(error) = self.log.save_changes(claims, Instant::now()) {
             let is_importing = self.log.is_complete();
             tracing::error!(%error, is_importing, "cannot record the imported routes");
             self.state.monitor.metrics.storage_errors.inc();

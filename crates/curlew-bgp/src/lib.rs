@@ -1,6 +1,7 @@
 //! A gateway between one BGP peer and the certified table (`docs/bgp.md`).
 
 mod attributes;
+mod claim_log;
 mod claims;
 mod codec;
 mod decode;

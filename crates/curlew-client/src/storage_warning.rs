@@ -22,3 +22,10 @@ impl StorageWarning {
         }
     }
 }
+
+#[cfg(test)]
+impl StorageWarning {
+    pub fn has_reported(&self) -> bool {
+        self.0.lock().is_some()
+    }
+}

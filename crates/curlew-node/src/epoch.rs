@@ -11,6 +11,7 @@ use curlew_client::chain::ClusterChain;
 use curlew_protocol::{DurableState, Event, Replica, ReplicaConfig};
 use curlew_rpc::tls::Credential;
 use curlew_server::{ViewPublisher, serve_http};
+use curlew_storage::FileDisk;
 use curlew_storage::chunk_file::ChunkFile;
 use curlew_types::{BootNonce, Cluster, NodeIndex, NodeKey, NodeKeys, PublicKey};
 use parking_lot::Mutex;
@@ -322,7 +323,7 @@ impl Host {
         let skips_fence =
             !state.is_lost && cluster.get_node(node).boot_nonce == Some(self.boot_nonce);
         let (chunk_file, saved_chunks) = ChunkFile::open(
-            &self.config.data_directory,
+            &FileDisk::share(&self.config.data_directory),
             &cluster,
             state.decided.get_height(),
         );

@@ -84,7 +84,7 @@ pub fn encode_stored_starts(starts: &[StoredStart]) -> Vec<u8> {
 pub fn decode_stored_starts(bytes: &[u8]) -> storage::Result<Vec<StoredStart>> {
     let frames = match FORMAT.strip_header(bytes) {
         Err(HeaderError::Damaged { .. }) => return Ok(Vec::new()),
-        result => result.map_err(storage::Error::UnknownVersion)?,
+        result => result.map_err(io::Error::other)?,
     };
     let decode_start = |payload: &[u8]| {
         let (&boot_nonce, delta) = payload.split_first_chunk()?;

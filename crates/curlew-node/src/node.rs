@@ -41,10 +41,10 @@ impl Hooks {
 /// Writes the data directory of a node that has never voted. Only cluster creation may call this:
 /// an existing node that starts from such a directory has forgotten its votes without knowing it.
 pub fn create_genesis_directory(directory: &Path, cluster: &Cluster) -> Result<(), Error> {
-    FileDisk::open(directory)
+    FileDisk::lock(directory)
         .map_err(storage::Error::from)
         .and_then(|disk| {
-            Storage::create_genesis(Arc::new(disk), cluster, StorageOptions::new(rand::random()))
+            Storage::create_genesis(disk, cluster, StorageOptions::new(rand::random()))
         })
         .map_err(|cause| build_storage_error(directory, cause))
 }
@@ -57,7 +57,7 @@ pub fn restore_directory(
     view: View,
 ) -> Result<(), Error> {
     let restore = || {
-        let disk = Arc::new(FileDisk::open(directory)?);
+        let disk = FileDisk::lock(directory)?;
         storage::check_empty(&*disk)?;
         let (storage, state) = Storage::open(disk, cluster, StorageOptions::new(rand::random()))?;
         let delta = view.get_table().diff(state.decided.get_table());
@@ -182,11 +182,9 @@ fn open_storage(
     directory: &Path,
     cluster: &Arc<Cluster>,
 ) -> Result<(Storage, DurableState), Error> {
-    FileDisk::open(directory)
+    FileDisk::lock(directory)
         .map_err(storage::Error::from)
-        .and_then(|disk| {
-            Storage::open(Arc::new(disk), cluster, StorageOptions::new(rand::random()))
-        })
+        .and_then(|disk| Storage::open(disk, cluster, StorageOptions::new(rand::random())))
         .map_err(|cause| build_storage_error(directory, cause))
 }
 

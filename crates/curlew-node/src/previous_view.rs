@@ -6,14 +6,13 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_storage::files;
+use curlew_storage::{Disk, FileDisk, files};
 use curlew_table::Table;
 use curlew_types::frame::FileFormat;
 use curlew_types::{Cluster, StartingTable};
 
 use crate::NodeConfig;
 use crate::shared::Shared;
-use crate::storage::Disk;
 use crate::threads::exit_with_failure;
 
 const FORMAT: FileFormat = FileFormat {
@@ -22,7 +21,6 @@ const FORMAT: FileFormat = FileFormat {
     version: 1,
 };
 const FILE_NAME: &str = "previous-view";
-const TEMPORARY_FILE_NAME: &str = "previous-view.tmp";
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) fn save_view(disk: &dyn Disk, accepted: &StartingTable) -> io::Result<()> {
@@ -32,11 +30,10 @@ pub(crate) fn save_view(disk: &dyn Disk, accepted: &StartingTable) -> io::Result
     {
         return Ok(());
     }
-    let mut file = disk.create_file(TEMPORARY_FILE_NAME)?;
-    file.write_at(0, &[FORMAT.encode_header(), accepted.encode()].concat())?;
-    file.sync_data()?;
-    disk.rename_file(TEMPORARY_FILE_NAME, FILE_NAME)?;
-    disk.sync_directory()
+    disk.replace_file(
+        FILE_NAME,
+        &[FORMAT.encode_header(), accepted.encode()].concat(),
+    )
 }
 
 /// Returns `None` unless the file holds a valid table of one of `cluster`'s epochs.
@@ -55,10 +52,7 @@ pub(crate) async fn remove_when_replaced(shared: Arc<Shared>, config: Arc<NodeCo
     while shared.get_epoch_view().is_none() {
         tokio::time::sleep(POLL_INTERVAL).await;
     }
-    let path = config.data_directory.join(FILE_NAME);
-    if let Err(error) = std::fs::remove_file(&path)
-        && error.kind() != io::ErrorKind::NotFound
-    {
-        exit_with_failure(&files::add_path(error, "remove", &path));
+    if let Err(error) = FileDisk::share(&config.data_directory).remove_file(FILE_NAME) {
+        exit_with_failure(&error);
     }
 }

@@ -1,12 +1,10 @@
 //! Atomic, durable file writes. Every error names the path.
 
 use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
-use std::io::{self, Read, Write};
-use std::os::unix::fs::{DirBuilderExt, FileTypeExt, MetadataExt, PermissionsExt};
+use std::io::{self, Write};
+use std::os::unix::fs::{DirBuilderExt, FileTypeExt, PermissionsExt};
 use std::path::Path;
 
-use nix::fcntl::{FallocateFlags, PosixFadviseAdvice, fallocate, posix_fadvise};
-use nix::sys::statvfs::fstatvfs;
 use tempfile::NamedTempFile;
 
 /// The file that `parameter` names cannot be read, parsed or replaced.
@@ -63,43 +61,6 @@ pub fn check_output_path(
         );
         InvalidFile { parameter, reason }
     })
-}
-
-/// Syncs `path`, then returns the contents that would survive a power loss.
-pub fn read_durable(path: &Path) -> io::Result<Vec<u8>> {
-    let read_file = || {
-        let mut file = File::open(path)?;
-        file.sync_data()?;
-        // After a failed fsync in an earlier process, Linux keeps the unwritten pages in its
-        // cache and marks them clean. Evict them, so that the read comes from the device.
-        posix_fadvise(&file, 0, 0, PosixFadviseAdvice::POSIX_FADV_DONTNEED)?;
-        let mut bytes = Vec::new();
-        file.read_to_end(&mut bytes)?;
-        Ok(bytes)
-    };
-    read_file().map_err(|error| add_path(error, "sync and read", path))
-}
-
-/// Allocates about `max_bytes` behind the end of `file`, which appends can use on a full disk.
-/// The reserve takes at most a quarter of the space that would be free without it.
-pub fn reserve_space(file: &File, max_bytes: u64) -> io::Result<()> {
-    let (metadata, disk) = (file.metadata()?, fstatvfs(file)?);
-    let reserved_bytes = (metadata.blocks() * 512).saturating_sub(metadata.len());
-    let free_bytes = disk.blocks_available() * disk.fragment_size();
-    let length = max_bytes.min((free_bytes + reserved_bytes) / 4);
-    // Allocating in steps keeps the file in few extents.
-    if reserved_bytes < length - length / 16 {
-        let flags = FallocateFlags::FALLOC_FL_KEEP_SIZE;
-        fallocate(file, flags, metadata.len() as _, length as _)?;
-    }
-    Ok(())
-}
-
-/// Whether `path` still names the open `file`.
-pub fn has_path(file: &File, path: &Path) -> bool {
-    let get_id = |metadata: fs::Metadata| (metadata.dev(), metadata.ino());
-    (file.metadata().map(get_id))
-        .is_ok_and(|id| fs::metadata(path).is_ok_and(|other| get_id(other) == id))
 }
 
 /// Reads a UTF-8 file and removes a leading byte order mark.

@@ -1,10 +1,17 @@
-//! The files that nodes, relays and clients keep: locking, atomic writes, the disk interface of the
-//! write-ahead log, and the formats that several of them share (`docs/storage.md`).
+//! The files that nodes, relays, gateways, archivers and clients keep (`docs/storage.md`).
+//!
+//! Every store is built from [`Segment`] and [`SegmentLog`] over a [`Disk`], so that tests can give
+//! it a simulated disk. [`files`] writes the files that a user names.
 
 pub mod chunk_file;
-pub mod disk;
+mod disk;
 pub mod files;
 pub mod height_file;
-mod load_error;
+mod segment;
+mod segment_log;
 pub mod value_file;
 pub mod view_store;
+
+pub use disk::{Disk, DiskFile, FileDisk, get_temporary_name};
+pub use segment::{Contents, LoadError, Segment};
+pub use segment_log::SegmentLog;

@@ -110,15 +110,15 @@ fn classify_archive_error(error: &curlew_archive::Error) -> Option<Failure> {
     use curlew_archive::Error;
     match error {
         Error::Empty(_)
-        | Error::UnknownFormat { .. }
+        | Error::Load(curlew_storage::LoadError::UnknownFormat { .. })
         | Error::BeforeStart { .. }
         | Error::BeforeCollection { .. }
         | Error::InsideGap { .. }
         | Error::EmptyPeriod { .. }
         | Error::UnknownOperator(_) => Some(Failure::InvalidInput),
-        Error::ClusterMismatch { .. }
-        | Error::Damaged { .. }
-        | Error::InvalidCertificate { .. } => Some(Failure::VerificationFailed),
+        Error::Load(_) | Error::Damaged(_) | Error::InvalidCertificate { .. } => {
+            Some(Failure::VerificationFailed)
+        }
         Error::Client(_) | Error::Io(_) => None,
     }
 }

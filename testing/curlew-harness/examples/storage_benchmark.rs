@@ -48,7 +48,7 @@ fn main() -> Result<()> {
         StorageOptions::new(0),
     );
     let directory = tempfile::tempdir()?;
-    let disk = Arc::new(FileDisk::open(directory.path())?);
+    let disk = FileDisk::lock(directory.path())?;
     let measure_restart = |name: &str, expected: &View| -> Result<Storage> {
         let start = Instant::now();
         let (storage, state) = Storage::open(disk.clone(), &keys.cluster, options)?;

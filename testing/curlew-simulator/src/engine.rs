@@ -71,7 +71,7 @@ impl Config {
         if self.has_large_tables {
             StorageOptions::new(seed)
         } else {
-            SimulatedDisk::build_storage_options(seed)
+            crate::build_small_options(seed)
         }
     }
 }

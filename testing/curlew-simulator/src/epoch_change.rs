@@ -71,7 +71,7 @@ impl Simulator {
             self.kill_process(index);
             if change.replaced_nodes.contains(index) {
                 let disk = SimulatedDisk::new(self.rng.random());
-                let options = SimulatedDisk::build_storage_options(self.rng.random());
+                let options = crate::build_small_options(self.rng.random());
                 Storage::open(disk.clone(), &cluster, options)?;
                 (self.get_process(index).disk, table) = (disk, Table::default());
             }
@@ -94,7 +94,7 @@ impl Simulator {
     fn store_start(&mut self, index: ProcessIndex, start: StoredStart) -> Result<()> {
         let process = self.get_process(index);
         process.boot_nonce = Some(start.boot_nonce);
-        let mut file = process.disk.create_file(handover::FILE_NAME)?;
+        let file = process.disk.create_file(handover::FILE_NAME)?;
         file.write_at(0, &encode_stored_starts(&[start]))?;
         file.sync_data()?;
         Ok(process.disk.sync_directory()?)

@@ -25,7 +25,7 @@ mod shared_batches;
 
 pub use clients::{build_prefix, build_update};
 pub use command::{SimulateArguments, run_simulate};
-pub use disk::SimulatedDisk;
+pub use disk::{SimulatedDisk, build_small_options};
 pub use engine::{Config, MachineFactory, Simulator, Statistics};
 pub use epoch_change::EpochChange;
 pub use faults::{DiskFault, Fault};

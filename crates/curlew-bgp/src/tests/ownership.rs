@@ -7,7 +7,8 @@ use curlew_types::frame::{FileFormat, Framing};
 use tokio::time::Instant;
 
 use super::{build_changes, build_entry, build_route, parse_prefix};
-use crate::claims::{Claim, ClaimLog};
+use crate::claim_log::ClaimLog;
+use crate::claims::Claim;
 use crate::ownership::Action::{Adopt, Keep, Release, Submit, Yield};
 use crate::ownership::select_action;
 use crate::rib::Announcement;
@@ -236,7 +237,7 @@ fn own_restored_route_whose_submission_is_in_log_of_version_1() {
         // The first iteration rewrites the file.
         for _ in 0..2 {
             let (mut log, mut claims) = ClaimLog::open(directory.path()).unwrap();
-            log.save_changes(&mut claims).unwrap();
+            log.save_changes(&mut claims, Instant::now()).unwrap();
             let restored = build_entry(2, 2, route.clone());
             let action = select_action(
                 route.clone().map(Announcement::Current),
@@ -270,7 +271,7 @@ fn read_claims_of_version_3() {
     // The first iteration rewrites the file.
     for _ in 0..2 {
         let (mut log, mut claims) = ClaimLog::open(directory.path()).unwrap();
-        log.save_changes(&mut claims).unwrap();
+        log.save_changes(&mut claims, Instant::now()).unwrap();
         assert_eq!(*claims.get_claim(&prefix), claim);
     }
 }
@@ -298,7 +299,7 @@ fn read_claims_of_version_2() {
     // The first iteration rewrites the file.
     for _ in 0..2 {
         let (mut log, mut claims) = ClaimLog::open(directory.path()).unwrap();
-        log.save_changes(&mut claims).unwrap();
+        log.save_changes(&mut claims, Instant::now()).unwrap();
         assert_eq!(*claims.get_claim(&prefix), claim);
     }
 }
@@ -313,7 +314,7 @@ fn read_claims_of_version_1() {
     // The first iteration rewrites the file.
     for _ in 0..2 {
         let (mut log, mut claims) = ClaimLog::open(directory.path()).unwrap();
-        log.save_changes(&mut claims).unwrap();
+        log.save_changes(&mut claims, Instant::now()).unwrap();
         for route in &routes {
             let owns_entry = |signer_id| {
                 claims
@@ -344,7 +345,7 @@ fn recover_claims_before_torn_append_and_refuse_damage() {
                 ..Claim::default()
             },
         );
-        log.save_changes(&mut claims).unwrap();
+        log.save_changes(&mut claims, Instant::now()).unwrap();
     }
     drop(log);
     let mut bytes = fs::read(&path).unwrap();
@@ -374,9 +375,9 @@ fn store_claims_again_after_removal_of_open_log() {
             prefix,
             Claim::default().with_certified(build_route("10.0.0.1"), 1),
         );
-        log.save_changes(&mut claims).unwrap();
+        log.save_changes(&mut claims, Instant::now()).unwrap();
         remove_log(&directory);
-        log.save_changes(&mut claims).unwrap();
+        log.save_changes(&mut claims, Instant::now()).unwrap();
         assert!(ClaimLog::open(&directory).is_err(), "the lock is lost");
         drop(log);
         let stored = ClaimLog::open(&directory).unwrap().1;

@@ -5,15 +5,14 @@
 //! The file has a record from its creation on, so an empty or zeroed one has lost it.
 //! After `LOCK_TIMEOUT`, a height goes to [`PendingHeights`], which needs no lock.
 
-use std::fs::{File, OpenOptions, TryLockError};
+use std::fs::{File, TryLockError};
 use std::io;
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use curlew_storage::files;
 use curlew_storage::height_file::HeightRecord;
+use curlew_storage::{Disk, DiskFile, FileDisk, files};
 use curlew_types::{Hash, Height};
 use parking_lot::Mutex;
 
@@ -44,7 +43,10 @@ struct Progress {
 
 pub struct HeightFile {
     path: PathBuf,
-    file: File,
+    /// The descriptor of `path` that the holder of `write_turn` locks.
+    lock: File,
+    disk: Arc<dyn Disk>,
+    file: Box<dyn DiskFile>,
     pending_heights: PendingHeights,
     progress: Mutex<Progress>,
     /// Held during a write, so that the callers behind it share the next one.
@@ -56,7 +58,8 @@ pub struct HeightFile {
 impl HeightFile {
     pub fn open(state_directory: &Path, cluster_id: Hash) -> io::Result<Arc<Self>> {
         files::create_directory(state_directory)?;
-        let path = state_directory.join(format!("{cluster_id}.height"));
+        let name = format!("{cluster_id}.height");
+        let path = state_directory.join(&name);
         if !path.exists() {
             let record = HeightRecord {
                 height: Height::default(),
@@ -67,14 +70,21 @@ impl HeightFile {
                 result => result?,
             }
         }
-        let file = (OpenOptions::new().read(true).write(true))
-            .open(&path)
-            .map_err(|error| files::add_path(error, "open", &path))?;
+        let pending_disk = FileDisk::share(&path.with_extension("pending-heights"));
+        Self::open_disk(FileDisk::share(state_directory), &name, pending_disk)
+    }
+
+    fn open_disk(
+        disk: Arc<dyn Disk>,
+        name: &str,
+        pending_disk: Arc<dyn Disk>,
+    ) -> io::Result<Arc<Self>> {
+        let (path, file) = (disk.get_path(name), disk.open_file(name)?);
         let floor = Self {
-            pending_heights: PendingHeights {
-                directory: path.with_extension("pending-heights"),
-            },
+            pending_heights: PendingHeights(pending_disk),
+            lock: File::open(&path)?,
             path,
+            disk,
             file,
             progress: Mutex::default(),
             write_turn: Default::default(),
@@ -93,8 +103,7 @@ impl HeightFile {
         let pending_heights = self.pending_heights.list_heights()?;
         // A read that overlaps a write fails its checksum, and is repeated under the lock.
         let mut record = (self.read_record())
-            .or_else(|_| self.lock_file().and_then(|_lock| self.read_record()))
-            .map_err(|error| files::add_path(error, "read", &self.path))?;
+            .or_else(|_| self.lock_file().and_then(|_lock| self.read_record()))?;
         record.height = record.height.max(self.progress.lock().written);
         record.height = pending_heights.into_iter().fold(record.height, Height::max);
         Ok(record)
@@ -138,14 +147,14 @@ impl HeightFile {
         operation: fn(&Self) -> io::Result<()>,
     ) -> io::Result<()> {
         let floor = Arc::clone(self);
-        let result = tokio::task::spawn_blocking(move || operation(&floor)).await?;
-        result.map_err(|error| files::add_path(error, "write", &self.path))
+        tokio::task::spawn_blocking(move || operation(&floor)).await?
     }
 
     /// Locks a new descriptor, since `flock` does not exclude threads that share one.
     /// Returns `None` after `LOCK_TIMEOUT`.
     fn lock_file(&self) -> io::Result<Option<File>> {
-        let lock = File::open(&self.path)?;
+        let lock =
+            File::open(&self.path).map_err(|error| files::add_path(error, "lock", &self.path))?;
         while let Err(error) = lock.try_lock() {
             if let TryLockError::Error(error) = error {
                 return Err(error);
@@ -169,20 +178,24 @@ impl HeightFile {
             return self.write_locked_record();
         }
         let height = self.progress.lock().requested;
-        self.pending_heights.add_height(height)?;
+        self.add_pending_height(height)?;
         self.progress.lock().written = height;
         Ok(())
     }
 
+    fn add_pending_height(&self, height: Height) -> io::Result<()> {
+        self.pending_heights.add_height(height)?;
+        self.disk.sync_directory()?;
+        self.pending_heights.remove_heights(|other| other < height)
+    }
+
     /// Writes unless the file is locked, which spares each receipt a switch to a blocking thread.
-    /// The caller holds `write_turn`, so no other thread locks this descriptor.
     fn try_write_record(&self) -> io::Result<bool> {
-        if self.file.try_lock().is_err() {
+        if self.lock.try_lock().is_err() {
             return Ok(false);
         }
         self.progress.lock().blocked_since = None;
-        let result = self.write_locked_record().and(self.file.unlock());
-        (result.map(|()| true)).map_err(|error| files::add_path(error, "write", &self.path))
+        (self.write_locked_record().and(self.lock.unlock())).map(|()| true)
     }
 
     fn write_locked_record(&self) -> io::Result<()> {
@@ -190,7 +203,7 @@ impl HeightFile {
         let record = self.read_record()?;
         if record.height < height {
             let record = HeightRecord { height, ..record };
-            self.file.write_all_at(&record.encode(), 0)?;
+            self.file.write_at(0, &record.encode())?;
         }
         self.progress.lock().written = height;
         Ok(())
@@ -204,7 +217,7 @@ impl HeightFile {
         let mut record = self.read_record()?;
         record.height = record.height.max(self.progress.lock().written);
         record.is_complete |= is_fresh;
-        self.file.write_all_at(&record.encode(), 0)?;
+        self.file.write_at(0, &record.encode())?;
         Ok(true)
     }
 
@@ -216,11 +229,11 @@ impl HeightFile {
         if self.rewrite_record(false)? {
             self.file.sync_data()?;
             if synced == Height::default() {
-                files::sync_directory(files::get_parent_directory(&self.path))?;
+                self.disk.sync_directory()?;
             }
             (self.pending_heights).remove_heights(|height| height <= written)?;
         } else {
-            self.pending_heights.add_height(written)?;
+            self.add_pending_height(written)?;
         }
         let mut progress = self.progress.lock();
         progress.synced = progress.synced.max(written);
@@ -229,13 +242,16 @@ impl HeightFile {
 
     fn read_record(&self) -> io::Result<HeightRecord> {
         let mut sector = [0; SECTOR_BYTES];
-        let length = self.file.read_at(&mut sector, 0)?;
+        let length = self.file.read_start(&mut sector)?;
         HeightRecord::decode(&sector[..length])
+            .map_err(|error| files::add_path(error, "read", &self.path))
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use curlew_test_disk::{SimulatedDisk, inject_each_failure};
+
     use super::*;
 
     const CLUSTER_ID: Hash = Hash([1; 32]);
@@ -319,6 +335,32 @@ mod tests {
         }
     }
 
+    #[test]
+    fn keep_synced_height_after_each_disk_failure() {
+        let (directory, runtime) = (
+            tempfile::tempdir().unwrap(),
+            tokio::runtime::Runtime::new().unwrap(),
+        );
+        File::create(directory.path().join("height")).unwrap();
+        inject_each_failure(16, |disk, start_countdown| {
+            disk.set_directory(directory.path());
+            disk.make_writes_atomic();
+            disk.replace_file("height", &HeightRecord::default().encode())
+                .unwrap();
+            let open_file = || HeightFile::open_disk(disk.clone(), "height", SimulatedDisk::new(0));
+            let (file, mut synced_height) = (open_file().unwrap(), Height::default());
+            start_countdown();
+            for height in [1, 1, 2, 2].map(build_height) {
+                if (runtime.block_on(file.raise_height(height, Durability::Synced))).is_ok() {
+                    synced_height = height;
+                }
+            }
+            disk.set_failure_countdown(None);
+            disk.lose_power();
+            assert!(open_file().unwrap().get_height().unwrap() >= synced_height);
+        });
+    }
+
     #[tokio::test]
     async fn write_again_before_fsync() {
         let directory = tempfile::tempdir().unwrap();
@@ -329,7 +371,7 @@ mod tests {
             .await
             .unwrap();
         // The state after a failed writeback and the eviction of its page.
-        floor.file.set_len(0).unwrap();
+        floor.file.set_length(0).unwrap();
         floor
             .raise_height(height, Durability::Synced)
             .await

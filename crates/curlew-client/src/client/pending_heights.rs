@@ -1,53 +1,44 @@
 //! Heights that wait for the height file, whose lock a suspended process holds. Each is an empty
 //! file `EPOCH-TERM-SEQUENCE`, which is removed only once an equal or greater height is durable.
 
-use std::fs::{self, File};
 use std::io;
-use std::path::PathBuf;
+use std::sync::Arc;
 
-use curlew_storage::files;
+use curlew_storage::Disk;
 use curlew_types::Height;
 
-pub struct PendingHeights {
-    pub directory: PathBuf,
-}
+pub struct PendingHeights(pub Arc<dyn Disk>);
 
 impl PendingHeights {
     pub fn list_heights(&self) -> io::Result<Vec<Height>> {
-        let entries = match fs::read_dir(&self.directory) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
-            result => result.map_err(|error| files::add_path(error, "list", &self.directory))?,
-        };
-        let mut heights = Vec::new();
-        for entry in entries {
-            heights.extend(entry?.file_name().to_str().and_then(parse_height));
-        }
-        Ok(heights)
+        Ok(Vec::from_iter(
+            self.0
+                .list_files()?
+                .iter()
+                .filter_map(|name| parse_height(name)),
+        ))
     }
 
-    /// Stores `height` durably.
+    /// Stores `height` durably, once the parent directory is synced.
     pub fn add_height(&self, height: Height) -> io::Result<()> {
-        files::create_directory(&self.directory)?;
-        File::create(self.build_path(height))?.sync_all()?;
-        files::sync_directory(&self.directory)?;
-        files::sync_directory(files::get_parent_directory(&self.directory))?;
-        self.remove_heights(|other| other < height)
+        self.0.create_directory()?;
+        self.0.write_file(&format_height(height), &[])?;
+        self.0.sync_directory()
     }
 
     pub fn remove_heights(&self, is_obsolete: impl Fn(Height) -> bool) -> io::Result<()> {
         for height in self.list_heights()? {
             if is_obsolete(height) {
-                // Another process may have removed it, and a file that stays has no effect.
-                fs::remove_file(self.build_path(height)).ok();
+                // A file that stays has no effect.
+                self.0.remove_file(&format_height(height)).ok();
             }
         }
         Ok(())
     }
+}
 
-    fn build_path(&self, height: Height) -> PathBuf {
-        let name = format!("{}-{}-{}", height.epoch, height.term, height.sequence);
-        self.directory.join(name)
-    }
+fn format_height(height: Height) -> String {
+    format!("{}-{}-{}", height.epoch, height.term, height.sequence)
 }
 
 fn parse_height(name: &str) -> Option<Height> {

@@ -13,6 +13,7 @@ use std::time::Duration;
 use curlew_rpc::proto::views_client::ViewsClient;
 use curlew_rpc::proto::{EndTransferRequest, GetChunkRequest, SplitKeySpaceRequest};
 use curlew_rpc::transport::Channel;
+use curlew_storage::FileDisk;
 use curlew_storage::chunk_file::ChunkFile;
 use curlew_table::{Delta, KeyRange, MAX_CHUNK_RECORD_COUNT, Table};
 use curlew_types::{Cluster, Height};
@@ -60,7 +61,7 @@ impl Transfer {
     /// Starts from `table`, which is at `height`, and the chunks saved in `directory`. Blocks.
     pub fn open(table: Table, height: Height, cluster: &Cluster, directory: Option<&Path>) -> Self {
         let (chunk_file, saved) = directory
-            .map(|directory| ChunkFile::open(directory, cluster, height))
+            .map(|directory| ChunkFile::open(&FileDisk::share(directory), cluster, height))
             .unzip();
         let (height, deltas) = saved
             .flatten()

@@ -10,8 +10,8 @@ use tokio::time::Instant;
 
 use super::Writer;
 use super::change::{BatchCommit, BatchResult, WriteCommit};
+use super::refused::iter_entries;
 use super::retries::{Retries, retry_read};
-use super::undecided::iter_entries;
 use super::write::{Attempt, Write};
 use crate::{Error, Result};
 

@@ -36,8 +36,9 @@ pub use self::pipeline::Pipeline;
 use self::queue_lock::LockDirectory;
 pub use self::queue_lock::{EarlierWrites, QueueLock};
 use self::ranks::{RankAssigner, Synchronization};
+use self::refused::iter_entries;
 pub use self::retries::retry_read;
-use self::undecided::{RecordDirectory, UndecidedRequests, iter_entries};
+use self::undecided::{RecordDirectory, UndecidedRequests};
 pub use self::write::Write;
 use crate::client::clock::Clock;
 use crate::client::epoch_starts::EpochStarts;
@@ -73,7 +74,10 @@ impl Writer {
             DEFAULT_ORIGIN_ID => cluster_id.to_string(),
             _ => format!("{cluster_id}.origin-{origin_id}"),
         };
-        let records = RecordDirectory::new(client.get_state_directory(), &name);
+        let directory = client
+            .get_state_directory()
+            .join(format!("{name}.undecided"));
+        let records = RecordDirectory::new(curlew_storage::FileDisk::share(&directory));
         let writer = Self {
             initial_epoch: client.get_cluster().get_epoch(),
             epoch_starts: EpochStarts::default(),

@@ -7,7 +7,7 @@ use curlew_types::{Outcome, WireRequest};
 
 use super::Writer;
 use super::change::WriteCommit;
-use super::undecided::iter_entries;
+use super::refused::iter_entries;
 use crate::{Error, Result};
 
 impl Writer {

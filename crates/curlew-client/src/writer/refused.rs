@@ -2,10 +2,8 @@
 
 use std::collections::HashMap;
 
-use curlew_table::{Entry, Prefix, Route};
+use curlew_table::{Entry, Prefix, Record, Route};
 use curlew_types::{OperatorId, RequestId, WireRequest};
-
-use super::undecided::iter_entries;
 
 type UnrankedUpdate = (Prefix, OperatorId, Option<Route>);
 
@@ -48,4 +46,9 @@ impl RefusedRequests {
             .get(&(prefix, entry.operator_id, entry.route.clone())))
         .is_some_and(|(highest, _)| *highest >= (entry.epoch, entry.version))
     }
+}
+
+pub fn iter_entries(request: &WireRequest) -> impl Iterator<Item = (Prefix, Entry)> {
+    (request.iter_records().filter_map(Record::into_entry))
+        .map(|(prefix, _, entry)| (prefix, entry))
 }

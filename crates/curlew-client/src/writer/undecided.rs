@@ -5,75 +5,74 @@
 //! changes its extension.
 
 use std::collections::{HashMap, HashSet};
-use std::path::{Path, PathBuf};
-use std::{fs, io};
+use std::io;
+use std::sync::Arc;
 
-use curlew_storage::files;
-use curlew_table::{Entry, Prefix, Record};
+use curlew_storage::{Disk, files};
+use curlew_table::{Entry, Prefix};
 use curlew_types::{RequestId, WireRequest};
 use parking_lot::Mutex;
 
-use super::refused::RefusedRequests;
+use super::refused::{RefusedRequests, iter_entries};
 use crate::storage_warning::StorageWarning;
 
-const FILE_EXTENSION: &str = "request";
-const REFUSED_EXTENSION: &str = "refused";
+const FILE_EXTENSION: &str = ".request";
+const REFUSED_EXTENSION: &str = ".refused";
 
 /// The records of all processes that share a `state_directory`.
 pub struct RecordDirectory {
-    path: PathBuf,
+    disk: Arc<dyn Disk>,
     /// The records that this process has read or written.
-    known_paths: Mutex<HashSet<PathBuf>>,
+    known_names: Mutex<HashSet<String>>,
     warning: StorageWarning,
 }
 
 impl RecordDirectory {
-    pub fn new(state_directory: &Path, name: &str) -> Self {
+    pub fn new(disk: Arc<dyn Disk>) -> Self {
         Self {
-            path: state_directory.join(format!("{name}.undecided")),
-            known_paths: Mutex::default(),
+            disk,
+            known_names: Mutex::default(),
             warning: StorageWarning::default(),
         }
     }
 
     /// Returns the requests that other writers have recorded since the last call.
     pub fn read_new_requests(&self) -> Vec<WireRequest> {
-        let mut known_paths = self.known_paths.lock();
-        let paths = self.list_paths();
-        let requests = self.read_requests(paths.difference(&known_paths));
-        *known_paths = paths;
+        let mut known_names = self.known_names.lock();
+        let names = self.list_names();
+        let requests = self.read_requests(names.difference(&known_names));
+        *known_names = names;
         requests
     }
 
     pub fn read_all_requests(&self) -> Vec<WireRequest> {
-        self.read_requests(self.list_paths().iter())
+        self.read_requests(self.list_names().iter())
     }
 
-    fn list_paths(&self) -> HashSet<PathBuf> {
-        let result = fs::read_dir(&self.path)
-            .and_then(|listing| listing.map(|file| Ok(file?.path())).collect());
-        let mut paths: HashSet<_> = self.check_read(result, &self.path).unwrap_or_default();
-        paths.retain(|path: &PathBuf| {
-            path.extension()
-                .is_some_and(|name| name == FILE_EXTENSION || name == REFUSED_EXTENSION)
-        });
-        paths
+    fn list_names(&self) -> HashSet<String> {
+        let mut names = self.check_read(self.disk.list_files()).unwrap_or_default();
+        names.retain(|name| name.ends_with(FILE_EXTENSION) || name.ends_with(REFUSED_EXTENSION));
+        HashSet::from_iter(names)
     }
 
-    fn read_requests<'a>(&self, paths: impl Iterator<Item = &'a PathBuf>) -> Vec<WireRequest> {
-        paths
-            .filter_map(|path| self.check_read(read_request(path), path))
-            .collect()
+    fn read_requests<'a>(&self, names: impl Iterator<Item = &'a String>) -> Vec<WireRequest> {
+        (names.filter_map(|name| self.check_read(self.read_request(name)))).collect()
+    }
+
+    fn read_request(&self, name: &str) -> io::Result<WireRequest> {
+        let error = io::Error::other("its hash differs from its name, so delete it");
+        (WireRequest::decode(&self.disk.read_file(name)?).ok())
+            .filter(|request| name.starts_with(&format!("{}.", request.get_id())))
+            .ok_or_else(|| files::add_path(error, "read", &self.disk.get_path(name)))
     }
 
     /// An unreadable record is like one that could not be written. A missing one has its receipt.
-    fn check_read<T>(&self, result: io::Result<T>, path: &Path) -> Option<T> {
+    fn check_read<T>(&self, result: io::Result<T>) -> Option<T> {
         match result {
             Err(error) if error.kind() != io::ErrorKind::NotFound => {
                 let consequence = "the write that it records may still be decided, so check the \
                                    routes of the last failed command";
-                self.warning
-                    .report_error(&files::add_path(error, "read", path), consequence);
+                self.warning.report_error(&error, consequence);
                 None
             }
             result => result.ok(),
@@ -83,12 +82,12 @@ impl RecordDirectory {
     /// A failure is only a warning: a route must be changeable while the local disk is full, and
     /// its version still orders the request, as it does between two directories.
     pub async fn add_request(&self, request: &WireRequest) {
-        let (directory, bytes) = (self.path.clone(), request.get_bytes().clone());
-        let path = self.get_path(request.get_id(), FILE_EXTENSION);
-        self.known_paths.lock().insert(path.clone());
+        let (disk, bytes) = (self.disk.clone(), request.get_bytes().clone());
+        let name = format!("{}{FILE_EXTENSION}", request.get_id());
+        self.known_names.lock().insert(name.clone());
         let task = tokio::task::spawn_blocking(move || {
-            files::create_directory(&directory)?;
-            files::write_atomically(&path, bytes)
+            disk.create_directory()?;
+            disk.replace_file(&name, &bytes)
         });
         if let Err(error) = task.await.unwrap_or_else(|error| Err(error.into())) {
             let consequence = "writes are sent without a record, so cancel one that times out \
@@ -100,23 +99,21 @@ impl RecordDirectory {
     /// A file that remains is harmless: a later writer finds its request dominated.
     pub fn remove_request(&self, id: RequestId) {
         for extension in [FILE_EXTENSION, REFUSED_EXTENSION] {
-            fs::remove_file(self.get_path(id, extension)).ok();
+            self.disk.remove_file(&format!("{id}{extension}")).ok();
         }
     }
 
     /// After a failure, the request stays recorded as an ordinary one.
     pub fn mark_refused(&self, id: RequestId) {
-        let path = self.get_path(id, REFUSED_EXTENSION);
-        self.known_paths.lock().insert(path.clone());
-        fs::rename(self.get_path(id, FILE_EXTENSION), path).ok();
+        let name = format!("{id}{REFUSED_EXTENSION}");
+        self.known_names.lock().insert(name.clone());
+        self.disk
+            .rename_file(&format!("{id}{FILE_EXTENSION}"), &name)
+            .ok();
     }
 
     pub fn is_refused(&self, id: RequestId) -> bool {
-        self.get_path(id, REFUSED_EXTENSION).exists()
-    }
-
-    fn get_path(&self, id: RequestId, extension: &str) -> PathBuf {
-        self.path.join(format!("{id}.{extension}"))
+        (self.disk.has_file(&format!("{id}{REFUSED_EXTENSION}"))).unwrap_or(false)
     }
 }
 
@@ -191,14 +188,41 @@ impl UndecidedRequests {
     }
 }
 
-pub fn iter_entries(request: &WireRequest) -> impl Iterator<Item = (Prefix, Entry)> {
-    (request.iter_records().filter_map(Record::into_entry))
-        .map(|(prefix, _, entry)| (prefix, entry))
-}
+#[cfg(test)]
+mod tests {
+    use curlew_table::Update;
+    use curlew_test_disk::inject_each_failure;
+    use curlew_types::genesis::{Spec, generate_cluster};
+    use curlew_types::sign_request;
 
-fn read_request(path: &Path) -> io::Result<WireRequest> {
-    let message = "its hash differs from its name, so delete it";
-    (WireRequest::decode(&fs::read(path)?).ok())
-        .filter(|request| path.file_stem() == Some(request.get_id().to_string().as_ref()))
-        .ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, message))
+    use super::*;
+
+    #[test]
+    fn keep_recorded_request_after_each_disk_failure() {
+        let keys = generate_cluster(&Spec::new(4), &mut rand::rng()).unwrap();
+        let update = Update {
+            prefix: "192.0.2.0/24".parse().unwrap(),
+            version: 1,
+            route: None,
+        };
+        let request = sign_request(&keys.cluster, &keys.operator_keys[0], &[update]).unwrap();
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        inject_each_failure(32, |disk, start_countdown| {
+            let records = RecordDirectory::new(disk.clone());
+            start_countdown();
+            runtime.block_on(records.add_request(&request));
+            records.mark_refused(request.get_id());
+            disk.set_failure_countdown(None);
+            disk.lose_power();
+            let restarted = RecordDirectory::new(disk.clone());
+            let ids = Vec::from_iter(
+                restarted
+                    .read_all_requests()
+                    .iter()
+                    .map(WireRequest::get_id),
+            );
+            assert!(ids.contains(&request.get_id()) || records.warning.has_reported());
+            assert!(!restarted.warning.has_reported(), "a record is torn");
+        });
+    }
 }

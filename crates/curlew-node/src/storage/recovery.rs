@@ -1,62 +1,28 @@
 //! Reads a data directory, decides whether it is intact, and replaces one that is not.
 
-use std::fmt::Display;
 use std::io;
 use std::sync::Arc;
 
 use curlew_protocol::{DurableState, LogRecord, Recovery, RecoveryError};
+use curlew_storage::{Disk, Segment, get_temporary_name};
 use curlew_types::frame::Tail;
 use curlew_types::{Cluster, Height};
 
-use super::segment::{Batch, LOG_FILE_NAMES, Segment, SegmentId};
+use super::segment::{Batch, LOG_FILE_NAMES, OpenSegment, SegmentId};
 use super::snapshot::{
-    SNAPSHOT_FILE_NAME, decode_snapshot, encode_preamble, get_temporary_name, upgrade_header,
+    SNAPSHOT_FILE_NAME, build_snapshot, create_temporary, decode_snapshot, upgrade_header,
 };
-use super::{Disk, Error, StorageOptions};
+use super::{Error, Result, StorageOptions};
 
 /// An intact data directory always has all of these files.
 pub(super) const FILE_NAMES: [&str; 3] = [LOG_FILE_NAMES[0], LOG_FILE_NAMES[1], SNAPSHOT_FILE_NAME];
 
-pub(super) enum LoadError {
-    /// The disk is lost, for the given reason.
-    Damaged(String),
-    /// The files may be intact, and must be kept.
-    Fatal(Error),
-}
-
-impl LoadError {
-    pub fn new_damaged(file_name: &str, cause: impl Display) -> Self {
-        Self::Damaged(format!("{file_name}: {cause}"))
+fn convert_error(file: &Segment, error: RecoveryError) -> Error {
+    match error {
+        RecoveryError::OtherCluster { .. } => Error::OtherCluster(Box::new(error)),
+        RecoveryError::Snapshot(_) => build_snapshot(&file.disk).build_format_error(error).into(),
+        _ => file.build_damage_error(error).into(),
     }
-
-    /// A frame with a valid checksum holds what a node wrote, so it is no damage.
-    pub fn new_undecodable(file_name: &'static str, cause: impl Display) -> Self {
-        let cause = cause.to_string();
-        Self::Fatal(Error::Undecodable { file_name, cause })
-    }
-}
-
-impl From<io::Error> for LoadError {
-    fn from(error: io::Error) -> Self {
-        Self::Fatal(error.into())
-    }
-}
-
-impl From<RecoveryError> for LoadError {
-    fn from(error: RecoveryError) -> Self {
-        match error {
-            RecoveryError::OtherCluster { .. } => Self::Fatal(Error::OtherCluster(Box::new(error))),
-            RecoveryError::Snapshot(_) => Self::new_undecodable(SNAPSHOT_FILE_NAME, error),
-            _ => Self::Damaged(error.to_string()),
-        }
-    }
-}
-
-pub(super) struct Loaded {
-    pub state: DurableState,
-    pub segment: Segment,
-    /// The height of the checkpoint that starts `segment`, if its snapshot has yet to be written.
-    pub unfinished_snapshot_height: Option<Height>,
 }
 
 /// Returns the decided height if `record` is a checkpoint.
@@ -72,65 +38,50 @@ pub(super) fn get_checkpoint_height(record: &LogRecord) -> Option<Height> {
     )
 }
 
-pub(super) fn load_files(disk: &dyn Disk, cluster: &Arc<Cluster>) -> Result<Loaded, LoadError> {
+/// Also returns the height of the checkpoint that starts the segment, if its snapshot has yet to be written.
+pub(super) fn load_files(
+    disk: &Arc<dyn Disk>,
+    cluster: &Arc<Cluster>,
+    options: &StorageOptions,
+) -> Result<(DurableState, OpenSegment, Option<Height>)> {
     // The previous process may have ended between a rename and its directory sync.
     disk.sync_directory()?;
-    let mut snapshot = read_required(disk, SNAPSHOT_FILE_NAME)?;
-    let is_upgraded = upgrade_header(&mut snapshot);
-    let (first_id, loader) = decode_snapshot(&snapshot)?;
-    let upgraded_snapshot = is_upgraded.then_some(snapshot);
+    let snapshot = build_snapshot(disk);
+    let mut bytes = read_required(&snapshot)?;
+    let is_upgraded = upgrade_header(&mut bytes);
+    let (first_id, loader) = decode_snapshot(&snapshot, &bytes)?;
+    let upgraded_bytes = is_upgraded.then_some(bytes);
     let mut replay = Replay {
         recovery: Recovery::new(cluster.clone(), loader),
         next_batch_index: None,
     };
-    let first = replay.apply_segment(disk, first_id)?;
-    let first = first.ok_or_else(|| {
-        LoadError::new_damaged(
-            first_id.get_file_name(),
-            "the snapshot's checkpoint is missing",
-        )
-    })?;
-    let second = replay.apply_segment(disk, first_id.get_next())?;
-    let state = replay.recovery.finish()?;
+    let first = (replay.apply_segment(&snapshot, first_id)?)
+        .ok_or_else(|| snapshot.build_damage_error("its checkpoint is missing from the log"))?;
+    let second = replay.apply_segment(&snapshot, first_id.get_next())?;
+    let state = (replay.recovery.finish()).map_err(|error| convert_error(&snapshot, error))?;
 
     // An unfinished snapshot may be what filled the disk.
-    let temporary_name = get_temporary_name(SNAPSHOT_FILE_NAME);
-    if disk.has_file(&temporary_name)? {
-        disk.remove_file(&temporary_name)?;
-    }
+    disk.remove_file(&snapshot.temporary_name)?;
     // An older release must refuse the directory before the log gets a record that it cannot decode.
-    if let Some(bytes) = upgraded_snapshot {
-        write_temporary_file(disk, SNAPSHOT_FILE_NAME, &bytes)?;
-        disk.rename_file(&temporary_name, SNAPSHOT_FILE_NAME)?;
-        disk.sync_directory()?;
+    if let Some(bytes) = upgraded_bytes {
+        disk.replace_file(SNAPSHOT_FILE_NAME, &bytes)?;
     }
-    let last = second.unwrap_or(first);
-    let file = disk.open_file(last.id.get_file_name())?;
-    let mut segment = Segment::open(
-        file,
-        last.id,
-        last.length,
-        replay.next_batch_index.unwrap_or_default(),
-    )?;
+    let (last, next_batch_index) = (
+        second.unwrap_or(first),
+        replay.next_batch_index.unwrap_or(0),
+    );
+    let file = disk.open_direct(last.id.get_file_name())?;
+    let mut segment = OpenSegment::new(file, last.id, last.length, next_batch_index, options)?;
     segment.first_batch_bytes = last.first_batch_bytes;
-    Ok(Loaded {
+    Ok((
         state,
         segment,
-        unfinished_snapshot_height: second.map(|second| second.checkpoint_height),
-    })
+        second.map(|second| second.checkpoint_height),
+    ))
 }
 
-fn write_temporary_file(disk: &dyn Disk, file_name: &str, bytes: &[u8]) -> io::Result<()> {
-    let mut file = disk.create_file(&get_temporary_name(file_name))?;
-    file.write_at(0, bytes)?;
-    file.sync_data()
-}
-
-fn read_required(disk: &dyn Disk, file_name: &str) -> Result<Vec<u8>, LoadError> {
-    if !disk.has_file(file_name)? {
-        return Err(LoadError::new_damaged(file_name, "the file is missing"));
-    }
-    Ok(disk.read_durable(file_name)?)
+fn read_required(file: &Segment) -> Result<Vec<u8>> {
+    (file.read_bytes()?).ok_or_else(|| file.build_damage_error("it is missing").into())
 }
 
 struct Replay {
@@ -150,42 +101,36 @@ impl Replay {
     /// Returns `None` if the segment has no frame.
     fn apply_segment(
         &mut self,
-        disk: &dyn Disk,
+        snapshot: &Segment,
         id: SegmentId,
-    ) -> Result<Option<ReplayedSegment>, LoadError> {
-        let report_damage = |cause: String| LoadError::new_damaged(id.get_file_name(), cause);
-        let bytes = read_required(disk, id.get_file_name())?;
+    ) -> Result<Option<ReplayedSegment>> {
+        let file = Segment::new(&snapshot.disk, id.get_file_name(), snapshot.format);
+        let report_damage = |cause: String| Err(file.build_damage_error(cause).into());
+        let bytes = read_required(&file)?;
         let scan = id.get_framing().scan(&bytes);
         let length = scan.valid_length as u64;
         match scan.tail {
             Tail::Invalid if bytes.len() - scan.valid_length >= id.get_framing().alignment => {}
             Tail::Invalid | Tail::Empty | Tail::Truncated => {
-                return Err(report_damage(format!("truncated to {} bytes", bytes.len())));
+                return report_damage(format!("truncated to {} bytes", bytes.len()));
             }
             Tail::LaterFrame => {
-                return Err(report_damage(format!(
-                    "the synced frame at offset {length} is invalid"
-                )));
+                return report_damage(format!("the synced frame at offset {length} is invalid"));
             }
         }
         let mut checkpoint_height = None;
         let first_batch_bytes = scan.payloads.first().map_or(0, |first| first.len() as u64);
         for payload in scan.payloads {
-            let Batch::<Vec<LogRecord>> { index, records } = borsh::from_slice(payload)
-                .map_err(|error| LoadError::new_undecodable(id.get_file_name(), error))?;
+            let Batch::<Vec<LogRecord>> { index, records } = file.decode_record(payload)?;
             if let Some(expected) = self.next_batch_index.filter(|expected| *expected != index) {
-                return Err(report_damage(format!(
-                    "batch index is {index}, expected {expected}"
-                )));
+                return report_damage(format!("batch index is {index}, expected {expected}"));
             }
             self.next_batch_index = Some(index.wrapping_add(1));
             for record in records {
-                if checkpoint_height.is_none() {
-                    checkpoint_height = Some(
-                        get_checkpoint_height(&record).ok_or(RecoveryError::MissingCheckpoint)?,
-                    );
-                }
-                self.recovery.apply_record(record)?;
+                checkpoint_height = checkpoint_height.or_else(|| get_checkpoint_height(&record));
+                (checkpoint_height.ok_or(RecoveryError::MissingCheckpoint))
+                    .and_then(|_| self.recovery.apply_record(record))
+                    .map_err(|error| convert_error(&file, error))?;
             }
         }
         Ok(checkpoint_height.map(|checkpoint_height| ReplayedSegment {
@@ -200,24 +145,17 @@ impl Replay {
 /// Writes a data directory that holds `state`, whose table must be empty. Existing files are
 /// renamed to `NAME.damaged`, which replaces those of an earlier loss.
 pub(super) fn replace_files(
-    disk: &dyn Disk,
+    disk: &Arc<dyn Disk>,
     id: SegmentId,
     state: &DurableState,
     options: &StorageOptions,
-) -> io::Result<Segment> {
-    let mut segment = Segment::open(
-        disk.create_file(&get_temporary_name(id.get_file_name()))?,
-        id,
-        0,
-        0,
-    )?;
-    segment.append_batch(&[state.to_checkpoint()], options)?;
-    for (file_name, bytes) in [
-        (id.get_next().get_file_name(), vec![0; options.block_bytes]),
-        (SNAPSHOT_FILE_NAME, encode_preamble(id)?),
-    ] {
-        write_temporary_file(disk, file_name, &bytes)?;
-    }
+) -> io::Result<OpenSegment> {
+    let file = disk.create_file(&get_temporary_name(id.get_file_name()))?;
+    let mut segment = OpenSegment::new(file, id, 0, 0, options)?;
+    segment.append_batch(&[state.to_checkpoint()])?;
+    let other_name = get_temporary_name(id.get_next().get_file_name());
+    disk.write_file(&other_name, &vec![0; options.block_bytes])?;
+    (create_temporary(&build_snapshot(disk), id)?.get_file()).sync_data()?;
     for file_name in FILE_NAMES {
         if disk.has_file(file_name)? {
             disk.rename_file(file_name, &format!("{file_name}.damaged"))?;
@@ -230,5 +168,6 @@ pub(super) fn replace_files(
     }
     disk.sync_directory()?;
     // Reopen the file, so that I/O errors show its final name.
-    Segment::open(disk.open_file(id.get_file_name())?, id, segment.length, 1)
+    let file = disk.open_direct(id.get_file_name())?;
+    OpenSegment::new(file, id, segment.log.get_length(), 1, options)
 }

@@ -6,13 +6,13 @@
 use std::io;
 use std::sync::Arc;
 
+use curlew_storage::{Disk, LoadError, Segment, SegmentLog};
 use curlew_table::{KeyRange, TableLoader};
-use curlew_types::frame::{FileFormat, Framing, HeaderError, Tail};
-use curlew_types::{Height, View};
+use curlew_types::frame::FileFormat;
+use curlew_types::{Height, View, encode_borsh};
 
-use super::recovery::LoadError;
 use super::segment::SegmentId;
-use super::{Disk, DiskFile, Error, Result, StorageOptions};
+use super::{Result, StorageOptions};
 
 pub const SNAPSHOT_FILE_NAME: &str = "snapshot";
 
@@ -35,17 +35,14 @@ const SYNC_INTERVAL_BYTES: u64 = 512 << 10;
 /// The reader's bound on records per chunk, far above any `chunk_record_count` in use.
 const MAX_CHUNK_RECORD_COUNT: usize = 1 << 20;
 
-pub(super) fn get_temporary_name(file_name: &str) -> String {
-    format!("{file_name}.tmp")
+pub(super) fn build_snapshot(disk: &Arc<dyn Disk>) -> Segment {
+    Segment::new(disk, SNAPSHOT_FILE_NAME, FORMAT)
 }
 
-/// Encodes the start of a snapshot, which is also a complete snapshot of the empty table.
-pub(super) fn encode_preamble(segment_id: SegmentId) -> io::Result<Vec<u8>> {
-    Ok([
-        FORMAT.encode_header(),
-        Framing::PACKED.encode(&borsh::to_vec(&segment_id)?),
-    ]
-    .concat())
+/// Writes the start of a snapshot, which is also a complete snapshot of the empty table.
+pub(super) fn create_temporary(snapshot: &Segment, id: SegmentId) -> io::Result<SegmentLog> {
+    let mut log = snapshot.create_temporary()?;
+    log.write_payload(&encode_borsh(&id)).map(|()| log)
 }
 
 /// Converts the snapshot `bytes` from `PREVIOUS_FORMAT`, and returns whether it had that format.
@@ -59,23 +56,20 @@ pub(super) fn upgrade_header(bytes: &mut [u8]) -> bool {
 }
 
 /// A missing chunk is not detected here, but by the root check after replay.
-pub(super) fn decode_snapshot(bytes: &[u8]) -> Result<(SegmentId, TableLoader), LoadError> {
-    let frames = FORMAT.strip_header(bytes).map_err(|error| match error {
-        HeaderError::Damaged { .. } => LoadError::new_damaged(SNAPSHOT_FILE_NAME, error),
-        HeaderError::UnknownVersion { .. } => LoadError::Fatal(Error::UnknownVersion(error)),
-    })?;
-    let scan = Framing::PACKED.scan(frames);
-    let (Tail::Empty, [preamble, chunks @ ..]) = (scan.tail, &scan.payloads[..]) else {
-        return Err(LoadError::new_damaged(
-            SNAPSHOT_FILE_NAME,
-            format!("frame {} is invalid", scan.payloads.len()),
-        ));
-    };
-    let segment_id = borsh::from_slice(preamble)
-        .map_err(|error| LoadError::new_undecodable(SNAPSHOT_FILE_NAME, error))?;
-    let loader = TableLoader::from_snapshot(chunks, MAX_CHUNK_RECORD_COUNT)
-        .map_err(|error| LoadError::new_undecodable(SNAPSHOT_FILE_NAME, error))?;
-    Ok((segment_id, loader))
+pub(super) fn decode_snapshot(
+    snapshot: &Segment,
+    bytes: &[u8],
+) -> Result<(SegmentId, TableLoader), LoadError> {
+    let contents = snapshot.scan_frames(bytes)?;
+    if contents.is_torn {
+        return Err(snapshot.build_damage_error("its last frame is invalid"));
+    }
+    let segment_id = snapshot.decode_record(contents.records[0])?;
+    let loader = TableLoader::from_snapshot(&contents.records[1..], MAX_CHUNK_RECORD_COUNT);
+    Ok((
+        segment_id,
+        loader.map_err(|error| snapshot.build_format_error(error))?,
+    ))
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -89,30 +83,28 @@ pub enum SnapshotProgress {
 
 /// Writes one snapshot, a chunk per call.
 pub struct SnapshotWriter {
-    disk: Arc<dyn Disk>,
+    snapshot: Segment,
     segment_id: SegmentId,
     checkpoint_height: Height,
     chunk_record_count: usize,
-    file: Option<Box<dyn DiskFile>>,
-    length: u64,
+    log: Option<SegmentLog>,
     synced_length: u64,
     remainder: Option<KeyRange>,
 }
 
 impl SnapshotWriter {
     pub(super) fn new(
-        disk: Arc<dyn Disk>,
+        disk: &Arc<dyn Disk>,
         segment_id: SegmentId,
         checkpoint_height: Height,
         options: &StorageOptions,
     ) -> Self {
         Self {
-            disk,
+            snapshot: build_snapshot(disk),
             segment_id,
             checkpoint_height,
             chunk_record_count: options.chunk_record_count.min(MAX_CHUNK_RECORD_COUNT),
-            file: None,
-            length: 0,
+            log: None,
             synced_length: 0,
             remainder: Some(KeyRange::FULL),
         }
@@ -126,25 +118,22 @@ impl SnapshotWriter {
         if view.get_height() < self.checkpoint_height {
             return Ok(SnapshotProgress::ViewTooOld);
         }
-        let temporary_name = get_temporary_name(SNAPSHOT_FILE_NAME);
-        let (file, mut bytes) = match &mut self.file {
-            Some(file) => (file, Vec::new()),
-            file => (
-                file.insert(self.disk.create_file(&temporary_name)?),
-                encode_preamble(self.segment_id)?,
-            ),
+        let log = match &mut self.log {
+            Some(log) => log,
+            absent => absent.insert(create_temporary(&self.snapshot, self.segment_id)?),
         };
         let (delta, remainder) = view.get_table().read_range(range, self.chunk_record_count);
-        bytes.extend(Framing::PACKED.encode(&delta.encode()));
-        file.write_at(self.length, &bytes)?;
-        self.length += bytes.len() as u64;
-        if remainder.is_none() || self.length - self.synced_length >= SYNC_INTERVAL_BYTES {
-            file.sync_data()?;
-            self.synced_length = self.length;
+        log.write_payload(&delta.encode())?;
+        if remainder.is_none() || log.get_length() - self.synced_length >= SYNC_INTERVAL_BYTES {
+            log.get_file().sync_data()?;
+            self.synced_length = log.get_length();
         }
         if remainder.is_none() {
-            self.disk.rename_file(&temporary_name, SNAPSHOT_FILE_NAME)?;
-            self.disk.sync_directory()?;
+            (self.snapshot.disk).commit_file(
+                &self.snapshot.temporary_name,
+                SNAPSHOT_FILE_NAME,
+                Ok(()),
+            )?;
         }
         self.remainder = remainder;
         Ok(remainder.map_or(SnapshotProgress::Finished, |_| {

@@ -69,7 +69,7 @@ impl Deployment {
         };
         let request =
             sign_request(&cluster, &config.load_operator_key().unwrap(), &[update]).unwrap();
-        let disk = Arc::new(FileDisk::open(&self.get_path("data-0")).unwrap());
+        let disk = FileDisk::lock(&self.get_path("data-0")).unwrap();
         let (mut storage, state) =
             Storage::open(disk, &cluster, StorageOptions::new(rand::random())).unwrap();
         let height = state.signed_height.max(state.decided.get_height());

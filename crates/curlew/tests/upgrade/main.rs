@@ -11,7 +11,6 @@ mod namespace;
 use std::fs;
 use std::path::PathBuf;
 use std::process::{Child, Command};
-use std::sync::Arc;
 
 use common::{PROGRAM, fetch_http, wait_until};
 use curlew_client::{Client, ClientConfig};
@@ -115,7 +114,7 @@ fn recover_table_and_pending_vote_from_node_directories() {
     let states = [0, 1, 2, 3].map(|node| {
         let config = NodeConfig::load(fixture.get_path(&format!("node-{node}.toml"))).unwrap();
         let cluster = config.load_chain().unwrap().get_newest();
-        let disk = Arc::new(FileDisk::open(&config.data_directory).unwrap());
+        let disk = FileDisk::lock(&config.data_directory).unwrap();
         let (_, state) = Storage::open(disk, &cluster, StorageOptions::new(0)).unwrap();
         assert!(!state.is_lost && !state.is_sealed, "node {node}");
         fixture.check_root(state.decided.get_view().unwrap());

@@ -12,7 +12,7 @@ use curlew_protocol::{
     Decided, DurableState, EpochChange, Event, LogRecord, LoggedChange, Now, Replica,
     ReplicaConfig, StateMachine,
 };
-use curlew_simulator::{Keys, SimulatedDisk, build_update};
+use curlew_simulator::{Keys, SimulatedDisk, build_small_options, build_update};
 use curlew_storage::view_store::ViewStore;
 use curlew_table::{Delta, Table};
 use curlew_types::frame::{FileFormat, Framing};
@@ -86,7 +86,7 @@ fn assert_certified(view: &View) {
 fn get_log_framing(segment_number: u8) -> Framing {
     Framing {
         salt: segment_number.into(),
-        alignment: SimulatedDisk::build_storage_options(0).block_bytes,
+        alignment: build_small_options(0).block_bytes,
     }
 }
 
@@ -165,12 +165,7 @@ pub fn build_node_seeds() -> Result<Vec<Vec<u8>>> {
 
 pub fn check_node_files(input: &[u8]) -> Result<()> {
     let (disk, cluster) = (SimulatedDisk::new(0), &KEYS.cluster);
-    Storage::create_genesis(
-        disk.clone(),
-        cluster,
-        SimulatedDisk::build_storage_options(0),
-    )
-    .unwrap();
+    Storage::create_genesis(disk.clone(), cluster, build_small_options(0)).unwrap();
     for (tag, file_name) in (0..).zip(FILE_NAMES) {
         disk.edit_file(file_name, |bytes| {
             if tag == SNAPSHOT_TAG {
@@ -186,13 +181,7 @@ pub fn check_node_files(input: &[u8]) -> Result<()> {
             }
         });
     }
-    let open_storage = || {
-        Storage::open(
-            disk.clone(),
-            cluster,
-            SimulatedDisk::build_storage_options(2),
-        )
-    };
+    let open_storage = || Storage::open(disk.clone(), cluster, build_small_options(2));
     let (mut storage, state) = open_storage()?;
     state
         .decided

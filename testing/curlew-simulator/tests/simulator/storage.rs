@@ -13,7 +13,7 @@ use curlew_protocol::{
     Action, Decided, DurableState, EpochChange, Event, LogRecord, LoggedChange, Now, Replica,
     ReplicaConfig, StateMachine,
 };
-use curlew_simulator::{Keys, SimulatedDisk, build_update};
+use curlew_simulator::{Keys, SimulatedDisk, build_small_options, build_update};
 use curlew_table::{Entry, Record, Table};
 use curlew_types::frame::{FileFormat, Framing};
 use curlew_types::{Change, Height, View};
@@ -32,7 +32,7 @@ fn build_options(seed: u64) -> StorageOptions {
         min_log_limit_bytes: 2048,
         growth_bytes: 512,
         chunk_record_count: 3,
-        ..SimulatedDisk::build_storage_options(seed)
+        ..build_small_options(seed)
     }
 }
 
@@ -249,7 +249,7 @@ fn refuse_other_cluster_unknown_version_and_second_genesis() -> Result<()> {
     let error = workload.recover_state(disk.clone()).unwrap_err();
     assert_eq!(
         error.to_string(),
-        "data directory format version is 99, expected 2"
+        "cannot read snapshot: data directory format version is 99, expected 2; start the newer release that wrote it"
     );
     assert_eq!(disk.read_durable(SNAPSHOT_FILE_NAME)?, header);
     Ok(())
@@ -258,9 +258,9 @@ fn refuse_other_cluster_unknown_version_and_second_genesis() -> Result<()> {
 #[test]
 fn lock_real_directory_and_keep_one_set_of_damaged_files() -> Result<()> {
     let (workload, directory) = (Workload::new(0)?, tempfile::tempdir()?);
-    let disk = Arc::new(FileDisk::open(directory.path())?);
+    let disk = FileDisk::lock(directory.path())?;
     assert!(
-        FileDisk::open(directory.path())
+        FileDisk::lock(directory.path())
             .is_err_and(|error| error.to_string().contains("another process"))
     );
     assert!(workload.recover_state(disk.clone())?.is_lost);
@@ -285,7 +285,7 @@ fn keep_confirmed_records_in_reused_real_files_with_default_alignment() -> Resul
         growth_bytes: 8192,
         ..StorageOptions::new(0)
     };
-    let disk = Arc::new(FileDisk::open(directory.path())?);
+    let disk = FileDisk::lock(directory.path())?;
     Storage::create_genesis(disk.clone(), &workload.keys.cluster, workload.options)?;
     let mut snapshot_count = 0;
     for round in std::mem::take(&mut workload.rounds) {
@@ -304,7 +304,7 @@ fn keep_confirmed_records_in_reused_real_files_with_default_alignment() -> Resul
 fn bound_real_files_with_storage_thread_after_large_record() -> Result<()> {
     let timeout = Duration::from_secs(120);
     let (workload, directory) = (Workload::new(60)?, tempfile::tempdir()?);
-    let disk = Arc::new(FileDisk::open(directory.path())?);
+    let disk = FileDisk::lock(directory.path())?;
     Storage::create_genesis(disk.clone(), &workload.keys.cluster, build_options(0))?;
     let (storage, _) = Storage::open(disk.clone(), &workload.keys.cluster, build_options(0))?;
     let (sender, events) = mpsc::channel();

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use curlew_safety::Safety;
 use curlew_table::Table;
-use curlew_types::{Height, Request, View};
+use curlew_types::{Height, Request, View, prefetch_requests};
 
 use super::capacity::Capacity;
 use super::rate_limits::RateLimits;
@@ -53,6 +53,7 @@ impl Ingress {
     ) -> Vec<Request> {
         requests.retain(|request| !self.deferred.contains_key(&request.get_id()));
         if let Some(view) = safety.get_decided().get_view() {
+            prefetch_requests(view.get_table(), requests.iter().map(|request| &**request));
             let decided =
                 requests.extract_if(.., |request| request.is_dominated_by(view.get_table()));
             send_reply(context, decided, Ok(view.clone()));

@@ -9,7 +9,7 @@ use std::time::Duration;
 use curlew_safety::{ProposalChain, Safety};
 use curlew_scheduling::FairQueue;
 use curlew_table::Table;
-use curlew_types::{NodeIndex, Request};
+use curlew_types::{NodeIndex, Request, prefetch_requests};
 
 use super::Batch;
 use super::capacity::Capacity;
@@ -159,6 +159,10 @@ impl Intake {
         now: Duration,
     ) {
         let (mut added, mut is_complete) = (Vec::new(), true);
+        prefetch_requests(
+            decided,
+            batch.get_requests().iter().map(|request| &**request),
+        );
         for request in batch.get_requests() {
             if self.tracker.contains(request) || request.is_dominated_by(decided) {
                 continue;

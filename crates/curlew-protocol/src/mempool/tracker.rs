@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use curlew_safety::ProposalChain;
-use curlew_types::{Author, Height, Request, RequestId};
+use curlew_types::{Author, Height, Request, RequestId, prefetch_requests};
 use foldhash::HashMap;
 
 use super::Batch;
@@ -175,6 +175,10 @@ impl<T: Default> RequestTracker<T> {
         now: Duration,
         is_dropped: impl Fn(&Tracked<T>) -> bool,
     ) -> Vec<Tracked<T>> {
+        let due = (self.lookups.iter().take_while(|(time, _)| now >= *time))
+            .filter_map(|(_, sequence)| self.entries.get(sequence))
+            .filter_map(|entry| (!entry.is_proposed()).then_some(&*entry.request));
+        prefetch_requests(chain.get_tip_table(), due.take(MAX_FAILED_LOOKUP_COUNT));
         let (mut dropped, mut failure_count) = (Vec::new(), 0);
         while failure_count < MAX_FAILED_LOOKUP_COUNT
             && let Some((_, sequence)) = self.lookups.pop_front_if(|(time, _)| now >= *time)

@@ -5,7 +5,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use curlew_table::Table;
 use curlew_types::{
-    Cluster, NodeIndex, Request, WireRequest, remove_redundant_requests, verify_requests,
+    Cluster, NodeIndex, Request, WireRequest, prefetch_requests, remove_redundant_requests,
+    verify_requests,
 };
 
 use rand::RngExt;
@@ -249,6 +250,7 @@ impl VerificationJob {
         let mut requests = body.decode()?;
         let request_count = requests.len();
         if self.may_be_redundant(origin, requests.iter())? {
+            prefetch_requests(&self.decided, &requests);
             remove_redundant_requests(&mut requests, |request| {
                 request.is_dominated_by(&self.decided)
             });

@@ -173,7 +173,7 @@ pub fn verify_pending_requests(
 
 /// Prepares `table` for lookups or proofs of small `requests`, by prefetching the first key of each.
 pub fn prefetch_requests<'a>(table: &Table, requests: impl IntoIterator<Item = &'a WireRequest>) {
-    let get_first_key = |request: &WireRequest| Some(request.iter_records().next()?.get_key());
+    let get_first_key = |request: &WireRequest| request.iter_entry_keys().next();
     table.prefetch_records(requests.into_iter().filter_map(get_first_key));
 }
 

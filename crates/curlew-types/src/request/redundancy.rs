@@ -1,6 +1,8 @@
 //! Removes the valid requests that a faulty node can add to a message in any amount.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
+
+use foldhash::{HashSet, HashSetExt};
 
 use super::WireRequest;
 

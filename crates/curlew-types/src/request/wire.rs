@@ -26,6 +26,8 @@ pub const MAX_REQUEST_UPDATE_COUNT: usize = 10_000;
 pub const MAX_REQUEST_BYTES: usize = 1_680_000;
 /// Verifying a request's signature costs about as much as joining this many updates.
 const SIGNATURE_COST: usize = 10;
+/// The lookups of this many updates of one request overlap their cache misses.
+const PREFETCH_KEY_COUNT: usize = 64;
 
 /// Whose queues and rate limit a request uses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -372,7 +374,7 @@ impl WireRequest {
         (self.iter_updates().map(build_record)).chain(self.get_single_record())
     }
 
-    fn iter_entry_keys(&self) -> impl Iterator<Item = RecordKey> {
+    pub(super) fn iter_entry_keys(&self) -> impl Iterator<Item = RecordKey> {
         let origin_id = self.get_origin_id();
         (self.iter_prefixes()).map(move |prefix| RecordKey::Entry(prefix, origin_id))
     }
@@ -390,8 +392,14 @@ impl WireRequest {
     }
 
     pub fn is_dominated_by(&self, table: &Table) -> bool {
-        self.iter_records()
-            .all(|record| table.dominates_record(&record))
+        // The first record of a new request already decides, so only the others are prefetched.
+        let mut keys = self.iter_entry_keys().skip(1);
+        self.iter_records().enumerate().all(|(index, record)| {
+            if index % PREFETCH_KEY_COUNT == 1 {
+                table.prefetch_records(keys.by_ref().take(PREFETCH_KEY_COUNT));
+            }
+            table.dominates_record(&record)
+        })
     }
 }
 

@@ -32,6 +32,7 @@ pub(crate) struct Driver {
 impl Driver {
     /// Runs until the inbox is closed. Every log record is then durable.
     pub fn run(mut self) -> (Storage, Handover, Mesh) {
+        crate::threads::request_short_time_slices();
         self.process_events();
         let status = self.machine.get_status();
         let starting = || Decided::new_starting(&self.shared.cluster, status.table);

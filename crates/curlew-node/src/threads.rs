@@ -4,11 +4,14 @@ use std::sync::Once;
 use std::thread::JoinHandle;
 
 pub(crate) use curlew_server::lower_thread_priority;
+use nix::libc;
 use tokio::runtime::{Builder, Runtime};
 
 use crate::Error;
 
 const MAX_BLOCKING_THREAD_COUNT: usize = 2;
+/// The default is up to 3 ms.
+const SHORT_TIME_SLICE_NS: u64 = 250_000;
 
 /// Logs `reason` and exits at once. A node is built to recover from a crash, whereas one that
 /// continues without its disk or one of its threads only appears to work.
@@ -45,6 +48,24 @@ pub(crate) fn spawn_thread<T: Send + 'static>(
         .name(name.to_owned())
         .spawn(move || body().unwrap_or_else(|error| exit_with_failure(&error)))
         .map_err(|cause| Error::Thread { name, cause })
+}
+
+/// Makes the calling thread preempt long computations when it wakes, without raising its share of the
+/// processors. Linux ignores the request before 6.12 (`journal/1260-processor-time-of-a-node.md`).
+pub(crate) fn request_short_time_slices() {
+    let size = size_of::<libc::sched_attr>();
+    #[expect(unsafe_code)]
+    // SAFETY: all zeros are a valid `sched_attr`, and both calls access only its `size` bytes.
+    let is_set = unsafe {
+        let mut attributes: libc::sched_attr = std::mem::zeroed();
+        libc::syscall(libc::SYS_sched_getattr, 0, &raw mut attributes, size, 0) == 0 && {
+            attributes.sched_runtime = SHORT_TIME_SLICE_NS;
+            libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) == 0
+        }
+    };
+    if !is_set {
+        tracing::warn!(error = %std::io::Error::last_os_error(), "cannot set the thread's time slice");
+    }
 }
 
 /// Builds a runtime with one worker.

@@ -27,7 +27,7 @@ use super::request_verifier::{Refusals, decode_submission, verify_candidates};
 use super::responses::{Waiter, queue_receipt, send_receipts, send_refusals};
 use crate::Error;
 use crate::shared::Shared;
-use crate::threads::{lower_thread_priority, spawn_thread};
+use crate::threads::{lower_thread_priority, request_short_time_slices, spawn_thread};
 use crate::unreachable_nodes::MIN_DOWNTIME;
 
 const MAX_VERIFIER_THREAD_COUNT: usize = 4;
@@ -81,6 +81,7 @@ impl Ingress {
             let ingress = ingress.clone();
             spawn_thread("admission", move || {
                 lower_thread_priority(curlew_server::SERVER_NICE_INCREMENT);
+                request_short_time_slices();
                 while let Some(batch) = ingress.queue.pop_batch() {
                     let admitted_at = ingress.delay.lock().poll(Instant::now());
                     std::thread::sleep(admitted_at.saturating_duration_since(Instant::now()));
@@ -93,6 +94,7 @@ impl Ingress {
         let (receiver, runtime) = (ingress.clone(), Handle::current());
         spawn_thread("receipts", move || {
             lower_thread_priority(curlew_server::SERVER_NICE_INCREMENT);
+            request_short_time_slices();
             receiver.process_replies(&runtime);
             Ok(())
         })?;

@@ -39,7 +39,7 @@ use crate::Error;
 use crate::http::{check_reads, check_writes};
 use crate::shared::Shared;
 use crate::starting_table::StartingTableService;
-use crate::threads::build_runtime_with_idle_hook;
+use crate::threads::{build_runtime_with_idle_hook, request_short_time_slices};
 
 /// Dropping this value stops the server.
 pub(crate) struct ApiServer {
@@ -58,6 +58,7 @@ impl ApiServer {
             let poll_timer = poll_timer.clone();
             move || poll_timer.wait_for_poll()
         })?;
+        runtime.spawn(async { request_short_time_slices() });
         let _context = runtime.enter();
         let (ingress, publisher) = match &epochs.participant {
             Participant::Member(shared) => (

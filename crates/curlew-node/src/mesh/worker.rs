@@ -140,6 +140,7 @@ impl Worker {
     }
 
     pub fn run(mut self) -> Result<(), Error> {
+        crate::threads::request_short_time_slices();
         let mut batch = ReceiveBatch::new();
         let mut next_tick_at = Instant::now();
         let mut deferral_count = 0;

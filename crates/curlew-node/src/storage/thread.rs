@@ -72,6 +72,7 @@ impl StorageThread {
         let (log_shared, snapshot_shared) = (shared.clone(), shared.clone());
         let threads = vec![
             thread::Builder::new().name("log".into()).spawn(move || {
+                crate::threads::request_short_time_slices();
                 if let Err(error) = run_log(
                     &mut storage,
                     &log_shared,

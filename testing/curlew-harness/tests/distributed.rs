@@ -190,3 +190,34 @@ fn check_recordings_of_several_hosts() {
         "{violations}"
     );
 }
+
+#[test]
+fn check_recordings_of_tombstone_collection() {
+    let (temporary, ports) = (tempfile::tempdir().unwrap(), reserve_port_block().unwrap());
+    let directory = temporary.path();
+    let run_harness = |arguments: &str| wait_for_exit(spawn_harness(directory, arguments)).unwrap();
+    run_harness(
+        "generate --output-directory . --prefixes 2000 --rate 200 --batch-size 10 --duration-s 6",
+    );
+    run_harness(&format!(
+        "distributed create --directory net --nodes 4 --base-port {} 127.0.1.1=a 127.0.1.2=b 127.0.1.3=c 127.0.1.4=d",
+        ports.get_base_port()
+    ));
+    (0..4).for_each(|host| copy_directory(directory, "net", &format!("host-{host}")));
+    let _hosts = start_hosts(directory, "host");
+    run_harness("distributed load . --directory net --recording load");
+    let play = "distributed play . --directory net --regions a,b,c,d --recording play --edge-relays 1 --warm-up-s 0";
+    let player = wait_until_ready(spawn_harness(directory, play));
+    let start_time = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + START_DELAY_S;
+    writeln!(player.stdin.as_ref().unwrap(), "{start_time}").unwrap();
+    run_harness(&format!(
+        "distributed change-epoch --directory net --start-time {start_time} --at-s 2 --collect-tombstones --recording change"
+    ));
+    wait_for_exit(player).unwrap();
+    run_harness("distributed save-table . --directory net --recording final");
+
+    let merge = "distributed merge --directory net --report report.json load play final";
+    run_harness(&format!("{merge} change"));
+    // Without that recording, each collected tombstone looks like a lost withdrawal.
+    wait_for_exit(spawn_harness(directory, merge)).unwrap_err();
+}

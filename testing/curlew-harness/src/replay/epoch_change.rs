@@ -6,10 +6,12 @@ use anyhow::{Context, Result, bail, ensure};
 use curlew_client::{ClientConfig, Error};
 use curlew_storage::files;
 use curlew_table::Route;
+use curlew_testnet::Testnet;
 use curlew_types::{CLUSTER_FORMAT_VERSION, ClusterFile, NodeIndex, WireRequest};
 use serde_json::{Value, json};
 
 use super::recorder::HistoryEvent;
+use super::supervisor::Programs;
 use super::writers::submit_until_committed;
 use super::{Run, SETUP_TIMEOUT};
 use crate::history::Collection;
@@ -37,7 +39,7 @@ pub async fn change_epoch(run: &Run) -> Result<Value> {
     let replaced_nodes = select_replaced_nodes(run)?;
     let mut plan = tokio::task::block_in_place(|| testnet.build_replacement_plan(&replaced_nodes))?;
     plan.operators.retain(|other| other.id != operator.id);
-    let log = run_change(run, &plan).await?;
+    let log = run_change(testnet, &run.programs, &plan).await?;
 
     for request in [late_request, sign_route(3)?] {
         expect_unauthorized(run, request).await?;
@@ -49,33 +51,53 @@ pub async fn change_epoch(run: &Run) -> Result<Value> {
     }))
 }
 
-/// Makes the two changes of `curlew admin collect-tombstones`. A testnet has no specification for that command.
 pub async fn collect_tombstones(run: &Run) -> Result<Value> {
-    let build_plan = |file: &ClusterFile| ClusterFile {
+    let (testnet, file) = (&run.testnet, run.testnet.get_cluster().get_file());
+    let record =
+        |collection| (run.recorder).record_event(move || HistoryEvent::Collection(collection));
+    let log = run_collection(testnet, &run.programs, file, record).await?;
+    Ok(json!({ "log": log.lines().collect::<Vec<_>>() }))
+}
+
+/// Returns the plan that changes only the epoch and the format of `file`.
+pub fn build_plan(file: &ClusterFile) -> ClusterFile {
+    ClusterFile {
         format_version: CLUSTER_FORMAT_VERSION,
         epoch: file.epoch + 1,
         previous_hash: Some(file.compute_hash()),
         ..file.to_plan()
-    };
-    let mut log = run_change(run, &build_plan(run.testnet.get_cluster().get_file())).await?;
+    }
+}
+
+/// Makes the two changes of `curlew admin collect-tombstones`, from the current `file`, and returns
+/// their logs. A testnet has no specification for that command.
+pub async fn run_collection(
+    testnet: &Testnet,
+    programs: &Programs,
+    file: &ClusterFile,
+    record_collection: impl FnOnce(Collection),
+) -> Result<String> {
+    let log = run_change(testnet, programs, &build_plan(file)).await?;
     tokio::time::sleep(COLLECTION_DELAY).await;
-    let path = run.testnet.get_directory().join("plan.toml");
+    let path = testnet.get_directory().join("plan.toml");
     let mut plan = build_plan(&files::parse_file("plan", &path, ClusterFile::from_toml)?);
     (plan.minimum_request_epoch, plan.lagging_collection_epoch) = (plan.epoch - 1, plan.epoch);
-    let collection = Collection {
+    record_collection(Collection {
         table_epoch: plan.epoch,
         minimum_request_epoch: plan.minimum_request_epoch,
-    };
-    (run.recorder).record_event(move || HistoryEvent::Collection(collection));
-    log += &run_change(run, &plan).await?;
-    Ok(json!({ "log": log.lines().collect::<Vec<_>>() }))
+    });
+    Ok(log + &run_change(testnet, programs, &plan).await?)
 }
 
 /// Returns the command's log.
-async fn run_change(run: &Run, plan: &ClusterFile) -> Result<String> {
-    let directory = run.testnet.get_directory();
+pub async fn run_change(
+    testnet: &Testnet,
+    programs: &Programs,
+    plan: &ClusterFile,
+) -> Result<String> {
+    let directory = testnet.get_directory();
     files::write_atomically(&directory.join("plan.toml"), plan.to_toml())?;
-    let output = tokio::process::Command::new(&run.programs.curlew)
+    let output = tokio::process::Command::new(&programs.curlew)
         .args(["admin", "change-epoch", "plan.toml"])
         .args([
             "--key",

@@ -18,7 +18,7 @@ use crate::replay::terms::list_proposers;
 
 #[derive(clap::Args)]
 pub struct MergeOptions {
-    /// The recordings of `load`, of every `play` and `observe`, and of `save-table`, in any order.
+    /// The recordings of `load`, of every `play`, `observe` and `change-epoch`, and of `save-table`, in any order.
     #[arg(required = true)]
     recordings: Vec<PathBuf>,
     /// A copy of the directory that `create` wrote.
@@ -77,6 +77,7 @@ impl Contents {
         })?;
         match trailer {
             Trailer::Load { table_load_s } => self.table_load_s = Some(table_load_s),
+            Trailer::EpochChange => {}
             Trailer::Play {
                 start_time,
                 regions,
@@ -153,11 +154,14 @@ pub fn merge_recordings(options: &MergeOptions) -> Result<()> {
     check_faults(&actions, &testnet)?;
 
     let describe_error = |path: &Path| format!("invalid recording {}", path.display());
-    let mut watched_period = None;
+    let (mut watched_period, mut recordings) = (None, Vec::new());
     for path in &options.recordings {
         let (_, preamble) = RecordingReader::open(path).with_context(|| describe_error(path))?;
         watched_period = watched_period.or(preamble.watched_period);
+        recordings.push((preamble.watched_period, path));
     }
+    // The history must know of a tombstone collection before it checks a read.
+    recordings.sort_by_key(|(watched_period, _)| watched_period.is_some());
     let preamble = Preamble {
         cluster_id: testnet.get_cluster().get_file().cluster_id,
         watched_period,
@@ -168,7 +172,7 @@ pub fn merge_recordings(options: &MergeOptions) -> Result<()> {
             .get(),
     });
     let mut contents = Contents::default();
-    for path in &options.recordings {
+    for (_, path) in recordings {
         contents
             .add_recording(path, preamble, &mut history)
             .with_context(|| describe_error(path))?;

@@ -18,8 +18,9 @@ use curlew_types::Height;
 use futures::future::join_all;
 
 use self::recording::{Item, Preamble, RecordingWriter, Trailer};
+use super::epoch_change::{build_plan, run_change, run_collection};
 use super::playback::{Playback, PlaybackOptions, TraceOptions};
-use super::recorder::{EventConsumer, Recorder};
+use super::recorder::{EventConsumer, HistoryEvent, Recorder};
 use super::run::{Run, choose_watched_prefixes, fetch_view};
 use super::supervisor::{Programs, run_supervisor};
 use super::{ClusterOptions, SETUP_TIMEOUT, compute_compressed_bytes, writers};
@@ -68,6 +69,20 @@ pub enum DistributedCommand {
     Observe {
         #[command(flatten)]
         options: observe::ObserveOptions,
+        #[command(flatten)]
+        step: StepOptions,
+    },
+    /// On a client machine, change the epoch during the trace. All members stay.
+    ChangeEpoch {
+        /// The same as that of `play`.
+        #[arg(long)]
+        start_time: u64,
+        /// When `curlew admin change-epoch` starts, in seconds since `start_time`.
+        #[arg(long)]
+        at_s: u32,
+        /// Make the two changes of a tombstone collection, 10 s apart.
+        #[arg(long)]
+        collect_tombstones: bool,
         #[command(flatten)]
         step: StepOptions,
     },
@@ -124,6 +139,15 @@ impl StepOptions {
         RecordingWriter::create(&self.recording, preamble)
     }
 
+    /// For a step without the workload.
+    fn create_host_recording(&self, testnet: &Testnet) -> Result<RecordingWriter> {
+        let preamble = Preamble {
+            cluster_id: testnet.get_cluster().get_file().cluster_id,
+            watched_period: None,
+        };
+        RecordingWriter::create(&self.recording, preamble)
+    }
+
     fn attach_run(&self, workload: &Path) -> Result<(Run, RecordingConsumer)> {
         let testnet = Testnet::open(&self.directory)?;
         let writer = self.create_recording(&testnet, workload)?;
@@ -170,13 +194,18 @@ pub async fn run_distributed(command: DistributedCommand) -> Result<()> {
         DistributedCommand::Observe { options, step } => {
             let start = convert_start_time(options.start_time)?;
             let testnet = Testnet::open(&step.directory)?;
-            let preamble = Preamble {
-                cluster_id: testnet.get_cluster().get_file().cluster_id,
-                watched_period: None,
-            };
-            let writer = RecordingWriter::create(&step.recording, preamble)?;
+            let writer = step.create_host_recording(&testnet)?;
             let trailer = observe::observe_nodes(&testnet, &options, start).await?;
             Ok(writer.write_trailer(&trailer)?)
+        }
+        DistributedCommand::ChangeEpoch {
+            start_time,
+            at_s,
+            collect_tombstones,
+            step,
+        } => {
+            let start = convert_start_time(start_time)? + Duration::from_secs(at_s.into());
+            change_epoch(&step, start, collect_tombstones).await
         }
         DistributedCommand::Load {
             workload_directory,
@@ -195,6 +224,23 @@ pub async fn run_distributed(command: DistributedCommand) -> Result<()> {
         } => save_table(&workload_directory, &step).await,
         DistributedCommand::Merge(options) => merge::merge_recordings(&options),
     }
+}
+
+async fn change_epoch(step: &StepOptions, start: Instant, collects_tombstones: bool) -> Result<()> {
+    let (testnet, programs) = (Testnet::open(&step.directory)?, Programs::new(None)?);
+    let writer = step.create_host_recording(&testnet)?;
+    let state_directory = tempfile::tempdir()?;
+    let connector = Connector::from_config(&testnet.get_client_config(0), None)?;
+    let client = Client::new(connector, state_directory.path())?;
+    wait_for_new_certificate(&client).await?;
+    let (file, mut collection) = (client.get_cluster().get_file(), None);
+    tokio::time::sleep_until(start.into()).await;
+    match collects_tombstones {
+        true => run_collection(&testnet, &programs, file, |new| collection = Some(new)).await?,
+        false => run_change(&testnet, &programs, &build_plan(file)).await?,
+    };
+    let events = collection.map(HistoryEvent::Collection).into_iter();
+    Ok((writer.write_items(events.map(Item::Event))?).write_trailer(&Trailer::EpochChange)?)
 }
 
 async fn load_table(workload: &Path, step: &StepOptions) -> Result<()> {

@@ -55,6 +55,7 @@ pub enum Trailer {
         /// One for each second of the trace.
         subscriber_totals: Vec<SubscriberTotals>,
     },
+    EpochChange,
     FinalTable {
         height: Height,
         root: Hash,

@@ -16,7 +16,7 @@ pub use change::{
     ChangeRequest, NodeSection, OperatorSection, OriginSection, PlannedChange, SpecificationEdit,
     fetch_newest_cluster, get_plan_path, read_pending_plan,
 };
-pub use epoch::{EpochChange, EpochChangeOptions};
+pub use epoch::{Closing, EpochChange, EpochChangeOptions, Member, Preparation};
 pub use error::{Error, build_input_error};
 pub use inputs::{check_credential, read_backup, read_fingerprint};
 pub use keys::KeyFiles;

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use axum::Router;
 use curlew_client::Connector;
 use curlew_client::chain::ClusterChain;
-use curlew_protocol::{DurableState, Event, Replica, ReplicaConfig};
+use curlew_protocol::{DurableState, Event, PreviousEpoch, Replica, ReplicaConfig};
 use curlew_rpc::tls::Credential;
 use curlew_server::{ViewPublisher, serve_http};
 use curlew_storage::FileDisk;
@@ -24,6 +24,7 @@ use crate::clock::Clock;
 use crate::driver::Driver;
 use crate::epoch_link::EpochLink;
 use crate::epoch_poller::{EpochPoller, POLL_INTERVAL};
+use crate::error::build_storage_error;
 use crate::handover::Handover;
 use crate::inbox::Inbox;
 use crate::jobs::JobThreads;
@@ -31,7 +32,6 @@ use crate::memory::release_collected_memory;
 use crate::mesh::address::check_peer_families;
 use crate::mesh::{Mesh, MeshConfig};
 use crate::metrics::Metrics;
-use crate::node::build_storage_error;
 use crate::shared::{Shared, StatusSnapshot};
 use crate::standby::Standby;
 use crate::starting_table::fetch_starting_table;
@@ -104,6 +104,7 @@ pub(crate) struct Host {
     pub connections: Option<Connections>,
     /// Between two epochs, the link for the first view of the second.
     pub epoch_link: Option<EpochLink>,
+    pub previous_epoch: PreviousEpoch,
 }
 
 impl Host {
@@ -201,7 +202,8 @@ impl Host {
         let (storage, mut handover, mesh) =
             driver_thread.join().expect("a panic stops the process");
         *has_ended.lock() = true;
-        handover.collection = collection.lock().take();
+        self.previous_epoch = (&shared.get_status().protocol).into();
+        handover.collection = collection.use_collection(Option::take);
         self.connections = Some(Connections {
             identity_key,
             api_server,
@@ -264,7 +266,7 @@ impl Host {
             chain: self.chain.clone(),
             pinned_table: Arc::default(),
             has_ended: Arc::default(),
-            collection: Arc::default(),
+            collection: Default::default(),
         }
     }
 
@@ -332,7 +334,7 @@ impl Host {
             replica.resume_transfer(chunks);
         }
         if skips_fence {
-            replica.skip_fence();
+            replica.skip_fence(self.previous_epoch);
         }
         let machine = (self.hooks.wrap_replica)(replica, replica_config);
         let status = StatusSnapshot {

@@ -56,3 +56,13 @@ impl From<curlew_storage::files::InvalidFile> for Error {
         curlew_client::Error::from(error).into()
     }
 }
+
+pub(crate) fn build_storage_error(
+    directory: &std::path::Path,
+    cause: crate::storage::Error,
+) -> Error {
+    Error::Storage {
+        directory: directory.to_owned(),
+        cause,
+    }
+}

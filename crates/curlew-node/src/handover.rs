@@ -62,6 +62,10 @@ impl StoredStart {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
             Err(error) => return Err(files::add_path(error, "read", &path).into()),
         };
+        // Its nonce shows that this process has written and synced it.
+        if starts.last() == Some(&self) {
+            return Ok(());
+        }
         starts.retain(|start| *start != self);
         starts.push(self);
         let newest = &starts[starts.len().saturating_sub(MAX_STORED_START_COUNT)..];
@@ -153,6 +157,7 @@ impl Handover {
                 .any(|stored| cluster.get_node(node).boot_nonce == Some(stored.boot_nonce))
         };
         let is_lost = node.is_none_or(|node| self.is_lost && !is_named(node));
+        // After a drain, the empty delta that came with the plan gives the starting table.
         let complete = stored.into_iter().rev().find_map(|stored| {
             let sealed_table = self.decided.get_table().join_delta(&stored.delta);
             let table = collect_tombstones(&sealed_table, raised_epoch, &mut self.collection);

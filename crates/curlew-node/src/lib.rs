@@ -2,6 +2,7 @@
 
 mod api;
 mod clock;
+mod collection_slot;
 mod config;
 mod driver;
 mod epoch;
@@ -19,6 +20,7 @@ mod metrics;
 mod node;
 mod phases;
 mod previous_view;
+pub mod sealed_table;
 mod shared;
 mod signed_height;
 mod standby;

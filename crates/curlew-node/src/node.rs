@@ -12,6 +12,7 @@ use curlew_types::{Cluster, View};
 
 use crate::epoch::{Host, StopSignals};
 use crate::epoch_link::EpochLink;
+use crate::error::build_storage_error;
 use crate::handover::Handover;
 use crate::mesh::address::bind_peer_socket;
 use crate::metrics::Metrics;
@@ -103,6 +104,7 @@ pub fn run_node_with(config: NodeConfig, hooks: Hooks) -> Result<(), Error> {
         boot_nonce: rand::random(),
         connections: None,
         epoch_link: None,
+        previous_epoch: Default::default(),
     };
     let (mut storage, mut state) = loop {
         let result = open_storage(directory, &host.chain.get_newest());
@@ -164,13 +166,6 @@ pub(crate) fn bind_address<T>(
         address,
         cause,
     })
-}
-
-pub(crate) fn build_storage_error(directory: &Path, cause: storage::Error) -> Error {
-    Error::Storage {
-        directory: directory.to_owned(),
-        cause,
-    }
 }
 
 fn save_cluster_files(cluster: &Cluster, directory: &Path) -> Result<(), Error> {

@@ -75,7 +75,8 @@ pub enum Event {
     Verified(VerificationOutput),
     /// The process is about to exit. The node hands over its roles, and goes on working meanwhile.
     Stop,
-    /// A verified seal of this epoch. A voting node answers it with [`Action::AnswerSeal`].
+    /// A verified seal of this epoch. A voting node answers it with [`Action::AnswerSeal`], once the
+    /// proposals in flight are certified or 4 Δ have passed.
     Seal,
     /// The epoch's starting table, for a node that entered the epoch without it. A table with
     /// another root than the cluster file's is ignored.
@@ -183,6 +184,23 @@ pub struct Status {
     pub evidence: Vec<Evidence>,
     pub rate_limits: RateLimitState,
     pub counters: Counters,
+}
+
+/// What a process has measured in the epoch that it leaves. Only progress depends on it.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct PreviousEpoch {
+    /// Of the last decided view, or 0.
+    pub term: u64,
+    pub load: Load,
+}
+
+impl From<&Status> for PreviousEpoch {
+    fn from(status: &Status) -> Self {
+        Self {
+            term: status.height.term,
+            load: status.load,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -35,8 +35,8 @@ pub use curlew_safety::{
     RateLimitState, Recovery, RecoveryError, Role,
 };
 pub use interface::{
-    Action, Counters, Event, MAX_MESSAGE_BYTES, Now, PeerStatus, Priority, Refusal, ReplicaConfig,
-    StateMachine, Status,
+    Action, Counters, Event, MAX_MESSAGE_BYTES, Now, PeerStatus, PreviousEpoch, Priority, Refusal,
+    ReplicaConfig, StateMachine, Status,
 };
 pub use mempool::{Admission, AdmissionPermit, Load, VerificationJob, VerificationOutput};
 pub use replica::Replica;

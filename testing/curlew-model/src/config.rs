@@ -51,8 +51,10 @@ pub enum Rule {
     ReplyQuorum,
     /// Section 10.2: the starting table includes the replies' pending requests.
     JoinPending,
-    /// Section 10.3: a quorum stores the starting table before the cluster file is signed.
+    /// Section 10.3: a quorum holds the starting table before the cluster file is signed.
     StoreBeforeSigning,
+    /// Section 10.3: a seal reply shows that its sender holds that table only if it has no pending request.
+    HolderHasNoPending,
     /// Section 10.3: a later run of a coordinator does not replace what a node has stored.
     KeepStoredTables,
     /// Section 10.3: the cluster file names the boot nonce of every new member.

@@ -81,6 +81,7 @@ fn get_bounds(rule: Rule) -> Config {
         Rule::DurableSeal | Rule::SealAfterFence => build_sealed_config(1, 1),
         Rule::DiscardOldReply => build_sealed_config(3, 1),
         Rule::StoreBeforeSigning
+        | Rule::HolderHasNoPending
         | Rule::KeepStoredTables
         | Rule::NameNewMembers
         | Rule::OneFile
@@ -166,6 +167,7 @@ fn find_counterexample_without_each_rule() {
         };
         let expected = match rule {
             Rule::StoreBeforeSigning
+            | Rule::HolderHasNoPending
             | Rule::KeepStoredTables
             | Rule::NameNewMembers
             | Rule::FetchStartingTable

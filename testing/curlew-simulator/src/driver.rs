@@ -12,6 +12,7 @@ use super::api::ApiOutput;
 use super::engine::Task;
 use super::oracle::Admission;
 use super::resources::{Pool, costs};
+use super::sealing::SealAnswer;
 use super::{ProcessIndex, Simulator};
 
 /// A timer fires this long after its deadline, so that simulated time always advances.
@@ -255,8 +256,12 @@ impl Simulator {
                 } => self.send_responses(index, request_ids, result)?,
                 Action::AnswerSealBeforeFence(_) => {}
                 Action::AnswerSeal(reply) => {
-                    let view = self.get_published_view(index).cloned();
-                    self.seal_replies.insert(node, (*reply, view));
+                    let answer = SealAnswer {
+                        reply: *reply,
+                        view: self.get_published_view(index).cloned(),
+                        start_count: self.get_process(index).start_count,
+                    };
+                    self.seal_replies.insert(node, answer);
                 }
                 Action::RunJob(job) => {
                     let delay = self.draw_job_delay(MAX_JOB_DELAY);

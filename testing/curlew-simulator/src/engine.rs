@@ -16,7 +16,7 @@ use curlew_protocol::{
     VerificationJob,
 };
 use curlew_testnet::Topology;
-use curlew_types::{Height, NodeIndex, NodeSet, Request, RequestId, SealReply, View};
+use curlew_types::{Height, NodeIndex, NodeSet, Request, RequestId, View};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -25,6 +25,7 @@ use super::driver::EventOutput;
 use super::network::Network;
 use super::oracle::Oracle;
 use super::process::{Process, Running};
+use super::sealing::SealAnswer;
 use super::shared_batches::SharedBatches;
 use super::{Keys, Operators, ProcessIndex, Resources, SimulatedDisk};
 
@@ -135,8 +136,8 @@ pub struct Simulator {
     pub(super) responses: Option<Vec<ApiOutput>>,
     /// The requests that honest nodes have admitted and answered while `responses` are collected.
     pub(super) admitted_requests: Vec<AdmittedRequest>,
-    /// Each node's latest seal reply, and the view that it had decided then.
-    pub(super) seal_replies: BTreeMap<NodeIndex, (SealReply, Option<View>)>,
+    /// Each node's latest seal reply.
+    pub(super) seal_replies: BTreeMap<NodeIndex, SealAnswer>,
     pub(super) shared_batches: Option<SharedBatches>,
     pub(super) event_hasher: DefaultHasher,
     /// By due time and task number: the process, its `start_count`, and the task.

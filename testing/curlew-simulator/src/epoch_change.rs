@@ -1,17 +1,21 @@
-//! Moves a sealed cluster to its next epoch (`docs/protocol.md` section 10, steps 3 and 5).
+//! Moves a sealed cluster to its next epoch (`docs/protocol.md` section 10).
 //!
-//! Nodes run the production handover, recovery and replica. The calls of the coordinator and the
-//! transfer of a starting table use gRPC in production, so they are simulated.
+//! The production code makes the coordinator's decisions, and runs each node's rebuild, handover and
+//! recovery. Only the calls between them and the transfer of a starting table are simulated.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
-use curlew_node::handover::{self, StoredStart, encode_stored_starts};
+use anyhow::{Context, Result, anyhow, ensure};
+use curlew_admin::{Closing, Member, Preparation};
+use curlew_node::handover::{self, Handover, StoredStart, encode_stored_starts};
+use curlew_node::sealed_table::rebuild_sealed_table;
 use curlew_node::storage::{Disk, Storage};
 use curlew_protocol::Event;
 use curlew_table::{Delta, Table};
-use curlew_types::{ClusterFile, NodeSet};
+use curlew_types::{BootNonce, ClusterFile, Decided, NodeIndex, NodeSet};
 use rand::RngExt;
+use rand::seq::SliceRandom;
 
 use super::engine::Task;
 use super::{ProcessIndex, SimulatedDisk, Simulator};
@@ -20,10 +24,15 @@ const FETCH_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct EpochChange {
-    /// The nodes that store the starting table. The others have only accepted the plan.
+    /// The nodes that get the starting table in any case. Random others follow while the coordinator
+    /// lacks a quorum, and the rest have only accepted the plan.
     pub holders: NodeSet,
+    /// The nodes whose stored starting table is damaged after they have confirmed it.
+    pub damaged_nodes: NodeSet,
     /// The nodes whose index passes to a standby with an empty disk.
     pub replaced_nodes: NodeSet,
+    /// Those standbys hold their predecessors' tables instead.
+    pub has_loaded_standbys: bool,
     pub collects_tombstones: bool,
     /// The collection spares the tombstones and requests of the ending epoch.
     pub is_lagging: bool,
@@ -31,19 +40,18 @@ pub struct EpochChange {
     pub max_updates_per_second: Option<u32>,
 }
 
+/// One run of the coordinator.
+pub(super) struct ChangeRun {
+    change: EpochChange,
+    pub closing: Closing,
+    /// By process.
+    boot_nonces: Vec<BootNonce>,
+    stored_deltas: BTreeMap<ProcessIndex, Delta>,
+}
+
 impl Simulator {
-    /// Signs the next epoch's file from the seal replies, and stops all processes. Each enters the
-    /// epoch at its next start. Unless it is killed first, it is the process that the file names.
-    pub fn change_epoch(&mut self, change: EpochChange) -> Result<()> {
-        self.print_trace(|| format!("{change:?}"));
-        self.increment_count("epoch_changes");
-        let joined = self
-            .build_starting_table()
-            .context("no quorum has answered the seal")?;
-        if !self.config.has_large_tables {
-            self.check_starting_table(&joined)?;
-        }
-        let cluster = self.keys.cluster.clone();
+    fn build_plan(&self, change: &EpochChange) -> ClusterFile {
+        let cluster = &self.keys.cluster;
         let mut file = ClusterFile {
             epoch: cluster.get_epoch() + 1,
             previous_hash: Some(cluster.get_hash()),
@@ -61,33 +69,176 @@ impl Simulator {
                 .max_updates_per_second
                 .unwrap_or(operator.max_updates_per_second);
         }
-        let starting_table = joined.remove_tombstones(file.minimum_request_epoch);
-        file.starting_root = starting_table.get_root();
-        file.starting_lease_clock_ms = cluster.read_lease_clock_ms(&joined);
+        file
+    }
 
+    /// Every member has accepted the plan, and holds `base_table`.
+    pub(super) fn start_run(&self, change: EpochChange, base_table: Table) -> ChangeRun {
+        let plan = self.build_plan(&change);
+        let build_nonce = |index| (u128::from(plan.epoch) << 64 | u128::from(index)).to_le_bytes();
+        let boot_nonces = Vec::from_iter(self.get_all_processes().iter().map(build_nonce));
+        let build_member = |node| Member {
+            predecessor: (!change.replaced_nodes.contains(node)).then_some(node),
+            boot_nonce: Some(boot_nonces[usize::from(node)]),
+            holds_base_table: true,
+        };
+        let cluster = self.keys.cluster.clone();
+        let closing = Closing::new(Preparation {
+            members: cluster.get_all_nodes().iter().map(build_member).collect(),
+            cluster,
+            plan,
+            base_table,
+            collection: None,
+        });
+        ChangeRun {
+            change,
+            closing,
+            boot_nonces,
+            stored_deltas: BTreeMap::new(),
+        }
+    }
+
+    /// Gives the coordinator the seal reply of `node`, if that is valid.
+    pub(super) fn deliver_reply(&self, run: &mut ChangeRun, node: NodeIndex) {
+        if let Some((answer, view)) = self.find_valid_reply(node) {
+            // The reply says nothing about the disk of a later process.
+            let process = &self.processes[usize::from(node)];
+            let is_same_process =
+                process.running.is_some() && process.start_count == answer.start_count;
+            let boot_nonce = is_same_process.then(|| run.boot_nonces[usize::from(node)]);
+            (run.closing).handle_reply(node, answer.reply.clone(), boot_nonce, view.clone().into());
+        }
+    }
+
+    /// Has `index` store the starting table, unless it holds that. Returns the nonce of its answer.
+    pub(super) fn store_table(
+        &self,
+        run: &mut ChangeRun,
+        index: ProcessIndex,
+    ) -> Result<BootNonce> {
+        let node = self.processes[usize::from(index)].node;
+        if let Some(request) = run.closing.build_store_request(node) {
+            let empty = Decided::Starting {
+                epoch: 0,
+                table: Table::default(),
+            };
+            // A faulty node can publish a forged view.
+            let is_honest = self.get_honest_nodes().contains(node);
+            let decided = (self
+                .get_published_view(index)
+                .filter(|_| is_honest)
+                .cloned())
+            .filter(|_| {
+                !run.change.replaced_nodes.contains(index) || run.change.has_loaded_standbys
+            })
+            .map_or(empty, Decided::from);
+            let table = match is_honest {
+                true => rebuild_sealed_table(&self.keys.cluster, &decided, &request, &mut None)
+                    .map_err(|error| {
+                        anyhow!("process {index} refuses the starting table: {error}")
+                    })?,
+                false => run
+                    .closing
+                    .get_starting_table()
+                    .context("no starting table")?
+                    .table
+                    .clone(),
+            };
+            (run.stored_deltas).insert(index, table.diff(decided.get_table()));
+        }
+        Ok(run.boot_nonces[usize::from(index)])
+    }
+
+    /// Signs the next epoch's file from the seal replies, and stops all processes. Each enters the
+    /// epoch at its next start. Unless it is killed first, it is the process that the file names.
+    pub fn change_epoch(&mut self, change: EpochChange) -> Result<()> {
+        let mut run = self.start_run(change, Table::default());
+        let mut nodes = Vec::from_iter(self.keys.cluster.get_all_nodes().iter());
+        nodes.shuffle(&mut self.rng);
+        for &node in &nodes {
+            self.deliver_reply(&mut run, node);
+        }
+        ensure!(
+            run.closing.get_starting_table().is_some(),
+            "no quorum has answered the seal"
+        );
+        self.increment_count(match run.closing.build_file() {
+            Some(_) => "epoch_changes_without_store",
+            None => "epoch_changes_with_store",
+        });
+        nodes.shuffle(&mut self.rng);
+        nodes.sort_by_key(|node| !change.holders.contains(*node));
+        for node in nodes {
+            if change.holders.contains(node) || run.closing.build_file().is_none() {
+                let boot_nonce = self.store_table(&mut run, node)?;
+                run.closing.handle_stored(node, boot_nonce);
+            }
+        }
+        self.begin_epoch(run)
+    }
+
+    /// Signs the file of `run`, and stops all processes.
+    pub(super) fn begin_epoch(&mut self, mut run: ChangeRun) -> Result<()> {
+        let (change, cluster) = (run.change, self.keys.cluster.clone());
+        self.print_trace(|| format!("{change:?}"));
+        self.increment_count("epoch_changes");
+        let file = (run.closing.build_file()).context("no quorum holds the starting table")?;
+        let sealed_table = &run
+            .closing
+            .get_starting_table()
+            .context("no starting table")?
+            .table;
+        if !self.config.has_large_tables {
+            self.check_starting_table(sealed_table)?;
+        }
+        let starting_table = sealed_table.remove_tombstones(file.minimum_request_epoch);
+        ensure!(
+            starting_table.get_root() == file.starting_root,
+            "epoch: starting_root is not that of the seal's table after the collection"
+        );
         for index in self.get_all_processes().iter() {
-            let published = self.get_published_view(index);
-            let mut table = published.map_or_else(Table::default, |view| view.get_table().clone());
+            let status = self
+                .get_status(index)
+                .filter(|_| !change.replaced_nodes.contains(index));
+            self.get_process(index).previous_epoch =
+                status.as_ref().map(Into::into).unwrap_or_default();
             self.kill_process(index);
-            if change.replaced_nodes.contains(index) {
+            if change.replaced_nodes.contains(index) && !change.has_loaded_standbys {
                 let disk = SimulatedDisk::new(self.rng.random());
                 let options = crate::build_small_options(self.rng.random());
                 Storage::open(disk.clone(), &cluster, options)?;
-                (self.get_process(index).disk, table) = (disk, Table::default());
+                self.get_process(index).disk = disk;
             }
-            let is_holder = change.holders.contains(index);
-            let delta = if is_holder {
-                joined.diff(&table)
-            } else {
-                Delta::default()
+            let delta = (run.stored_deltas.remove(&index))
+                .filter(|_| !change.damaged_nodes.contains(index));
+            let start = StoredStart {
+                boot_nonce: run.boot_nonces[usize::from(index)],
+                delta: delta.unwrap_or_default(),
             };
-            let boot_nonce = self.rng.random();
-            self.store_start(index, StoredStart { boot_nonce, delta })?;
-            file.nodes[usize::from(self.get_process(index).node)].boot_nonce = Some(boot_nonce);
+            self.store_start(index, start)?;
         }
         self.keys = self.keys.sign_successor(file)?;
         self.oracle.begin_epoch(&self.keys.cluster, &starting_table);
         self.seal_replies.clear();
+        let holders = (run.closing.get_holders() & self.get_honest_nodes()) - change.damaged_nodes;
+        (holders.iter().filter(|_| !self.config.has_large_tables))
+            .try_for_each(|node| self.check_holder(node))
+    }
+
+    /// Checks that a copy of the disk of `node` enters the epoch with the starting table.
+    fn check_holder(&self, node: NodeIndex) -> Result<()> {
+        let (disk, cluster) = (
+            self.processes[usize::from(node)].disk.copy_image(),
+            &self.keys.cluster,
+        );
+        let (mut storage, state) =
+            Storage::open(disk, cluster, self.config.build_storage_options(0))?;
+        let entered =
+            Handover::from_state(&state).enter_epoch(&mut storage, cluster, Some(node))?;
+        ensure!(
+            entered.state.decided.get_height() == cluster.get_starting_height(),
+            "epoch: the coordinator counts node {node} as a holder, but its disk lacks the starting table"
+        );
         Ok(())
     }
 

@@ -240,6 +240,20 @@ impl Simulator {
         self.refresh_links(index);
     }
 
+    /// Restores the connections among `nodes`, which have just started and were connected before.
+    pub(super) fn keep_links(&mut self, nodes: NodeSet) {
+        for from in nodes.iter() {
+            for to in (nodes - NodeSet::from_node(from)).iter() {
+                let link = self.network.get_link(from, to);
+                if link.is_usable {
+                    (link.is_reported_up, link.has_peer_restarted) = (true, false);
+                    let event = Box::new(Event::Connected(to));
+                    self.schedule_task(from, Duration::ZERO, Task::Deliver(event));
+                }
+            }
+        }
+    }
+
     pub(super) fn refresh_links(&mut self, index: ProcessIndex) {
         self.get_peer_processes(index)
             .iter()

@@ -8,7 +8,8 @@ use anyhow::{Context, Result, ensure};
 use curlew_node::handover::Handover;
 use curlew_node::storage::{self, SnapshotWriter, Storage, StorageOptions};
 use curlew_protocol::{
-    Admission, AdmissionPermit, DurableState, LogRecord, Now, Replica, ReplicaConfig, StateMachine,
+    Admission, AdmissionPermit, DurableState, LogRecord, Now, PreviousEpoch, Replica,
+    ReplicaConfig, StateMachine,
 };
 use curlew_types::{BootNonce, Cluster, NodeIndex, RequestId, View};
 use rand::RngExt;
@@ -35,6 +36,7 @@ pub(super) struct Process {
     pub start_count: u64,
     /// `Some` while the next start continues the process that accepted an epoch's plan.
     pub boot_nonce: Option<BootNonce>,
+    pub previous_epoch: PreviousEpoch,
     pub started_at: Duration,
     pub running: Option<Running>,
     pub attack_control: Arc<Control>,
@@ -79,6 +81,7 @@ impl Process {
             clock_offset_us: 0,
             start_count: 0,
             boot_nonce: None,
+            previous_epoch: PreviousEpoch::default(),
             started_at: Duration::ZERO,
             running: None,
             attack_control: Arc::default(),
@@ -165,7 +168,7 @@ impl Simulator {
             None => {
                 let mut replica = Replica::new(config.clone(), state, now);
                 if is_named && !is_lost {
-                    replica.skip_fence();
+                    replica.skip_fence(process.previous_epoch);
                 }
                 Box::new(FaultyNode::new(
                     replica,

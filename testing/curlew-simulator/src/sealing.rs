@@ -5,10 +5,18 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use curlew_protocol::Event;
 use curlew_table::Table;
-use curlew_types::{SealReplies, View, verify_requests};
+use curlew_types::{NodeIndex, SealReply, View, verify_requests};
 
 use super::engine::Task;
-use super::{ProcessIndex, Simulator};
+use super::{EpochChange, ProcessIndex, Simulator};
+
+pub(super) struct SealAnswer {
+    pub reply: SealReply,
+    /// The view that the node had published then.
+    pub view: Option<View>,
+    /// Of the process that has replied.
+    pub start_count: u64,
+}
 
 impl Simulator {
     pub fn send_seal(&mut self, process: ProcessIndex) {
@@ -19,26 +27,21 @@ impl Simulator {
         );
     }
 
-    /// Returns the smallest starting table that the replies so far allow, if they allow one.
+    /// Returns the reply of `node` if a coordinator would accept it, and the newest view of any reply.
+    pub(super) fn find_valid_reply(&self, node: NodeIndex) -> Option<(&SealAnswer, &View)> {
+        let views = (self.seal_replies.values()).filter_map(|answer| answer.view.as_ref());
+        let view = views.max_by_key(|view| view.get_height())?;
+        let answer = self.seal_replies.get(&node)?;
+        let is_valid = answer.reply.decided_height <= view.get_height()
+            && verify_requests(answer.reply.pending.clone(), &self.keys.cluster).is_ok();
+        is_valid.then_some((answer, view))
+    }
+
+    /// Returns a starting table that the replies so far allow, if they allow one.
     pub fn build_starting_table(&self) -> Option<Table> {
-        let views = self
-            .seal_replies
-            .values()
-            .filter_map(|(_, view)| view.clone());
-        let (view, cluster) = (views.max_by_key(View::get_height)?, &self.keys.cluster);
-        let mut replies = SealReplies::default();
-        for (node, (reply, _)) in &self.seal_replies {
-            if reply.decided_height <= view.get_height()
-                && verify_requests(reply.pending.clone(), cluster).is_ok()
-            {
-                replies.insert(*node, reply.clone());
-            }
-        }
-        Some(
-            replies
-                .build_starting_table(cluster, cluster.get_quorum(), view, drop)?
-                .table,
-        )
+        let mut run = self.start_run(EpochChange::default(), Table::default());
+        (self.seal_replies.keys()).for_each(|node| self.deliver_reply(&mut run, *node));
+        Some(run.closing.get_starting_table()?.table.clone())
     }
 
     /// Checks that `table` dominates every view that the votes so far can certify.

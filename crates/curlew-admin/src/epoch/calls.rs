@@ -3,9 +3,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bytes::Bytes;
 use curlew_client::sanitize_message;
+use curlew_rpc::proto::AddClusterFileRequest;
+use curlew_rpc::proto::cluster_files_client::ClusterFilesClient;
+use curlew_rpc::transport::Channel;
 use curlew_types::{ClusterFile, compute_quorum};
 use futures::StreamExt;
+use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
@@ -37,6 +42,23 @@ where
         sleep(RETRY_INTERVAL).await;
     }
     Err(Error::Unavailable(message).into())
+}
+
+/// Sends `cluster_file` until it is accepted, after the end of `table_delivery`.
+pub async fn send_file(
+    channel: Channel,
+    cluster_file: Bytes,
+    table_delivery: Option<impl Future<Output = ()>>,
+    timeout: Duration,
+) -> anyhow::Result<()> {
+    OptionFuture::from(table_delivery).await;
+    let request = AddClusterFileRequest { cluster_file };
+    retry_call(timeout, || async {
+        let mut client = ClusterFilesClient::new(channel.clone());
+        client.add_cluster_file(request.clone()).await?;
+        Ok(())
+    })
+    .await
 }
 
 pub fn build_quorum_error(

@@ -1,89 +1,59 @@
-//! The steps from a plan to the next epoch's unsigned cluster file.
+//! The coordinator's hosts and view, and its steps before the seal.
 
-use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use anyhow::Context;
 use curlew_client::{Client, ViewWatch};
 use curlew_rpc::proto::{self, CertifiedDelta};
-use curlew_rpc::transport::Channel;
 use curlew_table::{PreparedCollection, Table};
 use curlew_types::{
-    BootNonce, Cluster, ClusterFile, Decided, Height, NodeIndex, NodeSet, Seal, SealReplies,
-    SealReply, SignedSealReply, StartingTable, compute_quorum, encode_borsh,
-    encode_starting_root_proof, verify_requests,
+    BootNonce, Cluster, ClusterFile, Decided, NodeIndex, NodeSet, Seal, SealReply, SignedSealReply,
+    compute_quorum, encode_borsh, verify_requests,
 };
-use futures::StreamExt;
 use futures::future::{join_all, try_join_all};
-use futures::stream::FuturesUnordered;
-use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::Instant;
 
 use super::EpochChangeOptions;
-use super::calls::{
-    RETRY_INTERVAL, build_quorum_error, collect_quorum, describe_failure, retry_call,
-};
+use super::calls::{RETRY_INTERVAL, build_quorum_error, collect_quorum, retry_call};
+use super::closing::{Member, Preparation, build_delta};
 use super::collected::load_collected;
 use super::host::{Host, find_predecessor};
 use super::signers::Signers;
 use super::survey::{
-    HostState, RequestsByEpoch, ReturnMonitor, UNREACHABLE_TIMEOUT, is_reachable, probe_hosts,
-    survey_hosts,
+    HostState, RequestsByEpoch, ReturnMonitor, is_reachable, probe_hosts, survey_hosts,
 };
 use super::unreachable_nodes::{add_nodes_from_chain, assign_callers, fetch_unreachable_nodes};
 use crate::{Error, build_input_error, check_credential, read_backup};
 
 /// Time that members beyond the quorum get to check the plan.
 const CHECK_GRACE_PERIOD: Duration = Duration::from_secs(3);
-/// Time that members beyond the quorum get to store the starting table. It adds to the commit gap,
-/// and a member that misses it only has to fetch the table from another.
-const STORE_GRACE_PERIOD: Duration = Duration::from_millis(50);
-
-struct Member {
-    /// In `Coordinator::hosts`.
-    host_index: usize,
-    /// Of the process that accepted the plan.
-    boot_nonce: Option<BootNonce>,
-    is_lost: bool,
-    holds_base_table: bool,
-}
 
 pub struct Coordinator {
-    cluster: Arc<Cluster>,
-    plan: ClusterFile,
+    pub cluster: Arc<Cluster>,
+    pub plan: ClusterFile,
     /// The nodes of `cluster` by index, and then the standbys of `plan`.
     hosts: Vec<Host>,
     /// By index in `hosts`. `None` if `views` follows the cluster, which makes a survey unnecessary.
     host_states: Option<Vec<HostState>>,
     return_monitor: ReturnMonitor,
-    /// By index in `plan`.
-    members: Vec<Member>,
+    /// For each member of `plan`, its index in `hosts`.
+    member_hosts: Vec<usize>,
     views: watch::Sender<Decided>,
-    /// A member that already holds this table gets only the difference from it.
-    base_table: Table,
-    /// Of a lagging collection, so that it adds little to the commit gap.
-    collection: Option<Mutex<PreparedCollection>>,
     /// The pending requests that the survey and earlier runs of a forced change have collected.
-    collected_requests: RequestsByEpoch,
-    is_forced: bool,
-    timeout: Duration,
-    report_progress: fn(String),
+    pub collected_requests: RequestsByEpoch,
+    pub is_forced: bool,
+    pub timeout: Duration,
+    pub report_progress: fn(String),
 }
 
-/// The result of the seal.
-pub struct SealedEpoch {
-    pub starting_table: StartingTable,
-    pub has_quorum: bool,
-    signed_replies: Vec<(NodeIndex, SignedSealReply)>,
-}
-
-impl SealedEpoch {
-    pub fn encode_proof(&self, cluster: &Cluster) -> Vec<u8> {
-        encode_starting_root_proof(cluster, &self.starting_table.view, &self.signed_replies)
-    }
+/// A verified answer to the seal.
+pub struct FetchedReply {
+    pub reply: SealReply,
+    /// `None` if the node has not passed its fence.
+    pub signed: Option<SignedSealReply>,
+    pub boot_nonce: Option<BootNonce>,
 }
 
 async fn forward_views(mut watch: ViewWatch, views: watch::Sender<Decided>) {
@@ -104,12 +74,10 @@ fn check_succession(plan: &ClusterFile, cluster: &Cluster) -> anyhow::Result<()>
             cluster.get_epoch()
         )));
     }
-    cluster
-        .check_next_format_version(plan)
-        .map_err(build_input_error)
+    cluster.check_successor(plan).map_err(build_input_error)
 }
 
-fn build_survivor_error(host: &Host, failure: &str) -> anyhow::Error {
+pub fn build_survivor_error(host: &Host, failure: &str) -> anyhow::Error {
     Error::Unavailable(format!(
         "node {:?} is reachable and may hold saved updates, but has not delivered them ({failure}): \
          repair or upgrade it, raise --timeout-s, or stop it to recover without its data",
@@ -182,13 +150,6 @@ async fn find_newest_table(
     Ok((newest, states))
 }
 
-fn build_delta(decided: &Decided, base_table: &Table) -> CertifiedDelta {
-    CertifiedDelta {
-        certificate: decided.encode_certificate().into(),
-        delta: decided.get_table().diff(base_table).encode().into(),
-    }
-}
-
 impl Coordinator {
     /// Downloads the table from which the change starts.
     pub async fn connect(
@@ -212,7 +173,7 @@ impl Coordinator {
         let cluster = connector.get_cluster().clone();
         check_succession(plan, &cluster)?;
         let key = signers.find_key(&cluster)?;
-        let (mut hosts, mut members) = (Vec::new(), Vec::new());
+        let (mut hosts, mut member_hosts) = (Vec::new(), Vec::new());
         let mut unused_addresses = Vec::new();
         for node in cluster.get_all_nodes().iter() {
             let channel = connector.connect_node(node)?;
@@ -220,12 +181,7 @@ impl Coordinator {
         }
         for member in &plan.nodes {
             let node = find_predecessor(&cluster, member).map(usize::from);
-            members.push(Member {
-                host_index: node.unwrap_or(hosts.len()),
-                boot_nonce: None,
-                is_lost: false,
-                holds_base_table: true,
-            });
+            member_hosts.push(node.unwrap_or(hosts.len()));
             let connect_member = || {
                 let channel =
                     connector.connect_identity(member.api_address, member.identity_key)?;
@@ -291,10 +247,8 @@ impl Coordinator {
             plan: plan.clone(),
             hosts,
             host_states,
-            members,
+            member_hosts,
             views,
-            base_table: Table::default(),
-            collection: None,
             collected_requests,
             timeout: options.timeout,
             is_forced: options.is_forced,
@@ -302,21 +256,51 @@ impl Coordinator {
         })
     }
 
-    pub fn iter_channels(&self) -> impl Iterator<Item = &Channel> {
-        self.hosts.iter().map(|host| &host.channel)
+    /// Yields each host, and its index in `plan` if it is a member of that.
+    pub fn iter_hosts(&self) -> impl Iterator<Item = (&Host, Option<NodeIndex>)> {
+        self.hosts.iter().enumerate().map(|(index, host)| {
+            let member = self.member_hosts.iter().position(|other| *other == index);
+            (host, member.map(|member| member as NodeIndex))
+        })
+    }
+
+    pub fn get_node_host(&self, node: NodeIndex) -> &Host {
+        &self.hosts[usize::from(node)]
+    }
+
+    pub fn get_member_host(&self, member: NodeIndex) -> &Host {
+        &self.hosts[self.member_hosts[usize::from(member)]]
     }
 
     pub fn check_survey(&self) -> anyhow::Result<()> {
         self.return_monitor.check_survey()
     }
 
-    /// The height of the newest table that the coordinator holds.
-    pub fn get_height(&self) -> Height {
-        self.views.borrow().get_height()
+    /// The newest table that the coordinator holds.
+    pub fn get_view(&self) -> Decided {
+        self.views.borrow().clone()
+    }
+
+    /// Returns the state of a run that has not called the members.
+    pub fn start_preparation(&self) -> Preparation {
+        let build_member = |&host_index: &usize| Member {
+            predecessor: (host_index < self.cluster.get_node_count())
+                .then_some(host_index as NodeIndex),
+            boot_nonce: None,
+            holds_base_table: true,
+        };
+        Preparation {
+            cluster: self.cluster.clone(),
+            plan: self.plan.clone(),
+            members: self.member_hosts.iter().map(build_member).collect(),
+            base_table: Table::default(),
+            collection: None,
+        }
     }
 
     /// Checks the members' keys and gives the table to the new ones, while writes go on.
-    pub async fn prepare_members(&mut self, signers: &Signers) -> anyhow::Result<()> {
+    pub async fn prepare_members(&self, signers: &Signers) -> anyhow::Result<Preparation> {
+        let mut preparation = self.start_preparation();
         let standbys = self.hosts[self.cluster.get_node_count()..].iter();
         let deliveries = join_all(standbys.map(|host| self.update_standby(host)));
         tokio::time::timeout(self.timeout, deliveries).await.ok();
@@ -349,25 +333,30 @@ impl Coordinator {
                 let table = self.views.borrow().get_table().clone();
                 tokio::task::spawn_blocking(move || PreparedCollection::new(table, epoch))
             });
-        let checks = self.members.iter().zip(0..).map(|(member, node)| {
-            let (mut client, request) = (
-                self.hosts[member.host_index].client.clone(),
-                proto::CheckPlanRequest {
-                    node,
-                    unreachable_nodes: assignments[node as usize].clone(),
-                    ..plan.clone()
-                },
-            );
-            let timeout = self.timeout;
-            async move {
-                let response = tokio::time::timeout(timeout, client.check_plan(request)).await??;
-                let response = response.into_inner();
-                Ok((
-                    BootNonce::try_from(&response.boot_nonce[..])?,
-                    response.is_lost,
-                ))
-            }
-        });
+        let checks = self
+            .member_hosts
+            .iter()
+            .zip(0..)
+            .map(|(&host_index, node)| {
+                let (mut client, request) = (
+                    self.hosts[host_index].client.clone(),
+                    proto::CheckPlanRequest {
+                        node,
+                        unreachable_nodes: assignments[node as usize].clone(),
+                        ..plan.clone()
+                    },
+                );
+                let timeout = self.timeout;
+                async move {
+                    let response =
+                        tokio::time::timeout(timeout, client.check_plan(request)).await??;
+                    let response = response.into_inner();
+                    Ok((
+                        BootNonce::try_from(&response.boot_nonce[..])?,
+                        response.is_lost,
+                    ))
+                }
+            });
         let results = collect_quorum(
             "accepted the plan",
             &self.plan,
@@ -376,9 +365,8 @@ impl Coordinator {
             self.report_progress,
         )
         .await?;
-        for (member, result) in self.members.iter_mut().zip(&results) {
+        for (member, result) in preparation.members.iter_mut().zip(&results) {
             member.boot_nonce = result.map(|(boot_nonce, _)| boot_nonce);
-            member.is_lost = result.is_some_and(|(_, is_lost)| is_lost);
         }
         // A node that cannot read the new format would be left out of the epoch.
         if self.plan.format_version > self.cluster.get_file().format_version
@@ -396,7 +384,7 @@ impl Coordinator {
             .plan
             .nodes
             .iter()
-            .zip(results)
+            .zip(&results)
             .filter(|(_, result)| result.is_none());
         if let Some(node) = failed.map(|(node, _)| node).find(is_new) {
             anyhow::bail!(
@@ -408,11 +396,11 @@ impl Coordinator {
         }
 
         if !self.is_forced {
-            self.check_quorum_without_lost_nodes()?;
+            self.check_quorum_without_lost_nodes(&results)?;
         }
 
         if let Some(task) = collection_task {
-            self.collection = Some(Mutex::new(task.await?));
+            preparation.collection = Some(task.await?);
         }
         // The second pass sends what changed during the first.
         for _ in 0..2 {
@@ -421,23 +409,22 @@ impl Coordinator {
                 (decided.get_height(), self.cluster.get_starting_height());
             // A log holds only views of its own epoch.
             if height > starting_height {
-                self.load_standbys(&decided).await?;
+                self.load_standbys(&decided, &preparation.base_table)
+                    .await?;
             }
-            for member in &mut self.members {
-                member.holds_base_table = match &self.host_states {
-                    _ if member.host_index >= self.cluster.get_node_count() => {
-                        height > starting_height
-                    }
-                    Some(states) => {
+            for member in &mut preparation.members {
+                member.holds_base_table = match (member.predecessor, &self.host_states) {
+                    (None, _) => height > starting_height,
+                    (Some(node), Some(states)) => {
                         height >= starting_height
-                            && states[member.host_index] == HostState::Answered(Some(height))
+                            && states[usize::from(node)] == HostState::Answered(Some(height))
                     }
-                    None => true,
+                    (Some(_), None) => true,
                 };
             }
-            self.base_table = decided.get_table().clone();
+            preparation.base_table = decided.get_table().clone();
         }
-        Ok(())
+        Ok(preparation)
     }
 
     /// A standby cannot fetch cluster files. It needs the later ones to accept the coordinator's
@@ -455,13 +442,16 @@ impl Coordinator {
     }
 
     /// A lost node can accept the plan, but its seal reply does not count.
-    fn check_quorum_without_lost_nodes(&self) -> anyhow::Result<()> {
-        let failures: Vec<_> = (self.members.iter().zip(&self.plan.nodes))
-            .filter(|(member, _)| member.boot_nonce.is_none() || member.is_lost)
+    fn check_quorum_without_lost_nodes(
+        &self,
+        results: &[Option<(BootNonce, bool)>],
+    ) -> anyhow::Result<()> {
+        let failures: Vec<_> = (results.iter().zip(&self.plan.nodes))
+            .filter(|(result, _)| result.is_none_or(|(_, is_lost)| is_lost))
             .map(|(_, node)| format!("{:?} is lost or did not accept", node.name))
             .collect();
-        let ready_count = self.members.len() - failures.len();
-        if ready_count < compute_quorum(self.members.len()) {
+        let ready_count = results.len() - failures.len();
+        if ready_count < compute_quorum(results.len()) {
             return Err(build_quorum_error(
                 "are ready",
                 &self.plan,
@@ -472,8 +462,8 @@ impl Coordinator {
         Ok(())
     }
 
-    async fn load_standbys(&self, decided: &Decided) -> anyhow::Result<()> {
-        let delta = &LazyLock::new(|| build_delta(decided, &self.base_table));
+    async fn load_standbys(&self, decided: &Decided, base_table: &Table) -> anyhow::Result<()> {
+        let delta = &LazyLock::new(|| build_delta(decided, base_table));
         let standbys = &self.hosts[self.cluster.get_node_count()..];
         let loads = standbys.iter().map(|host| async move {
             let load = || async {
@@ -489,63 +479,7 @@ impl Coordinator {
         try_join_all(loads).await.map(drop)
     }
 
-    /// Has a quorum of the next epoch store `starting_table`. Returns the unsigned cluster file.
-    pub async fn store_starting_table(
-        &self,
-        starting_table: &StartingTable,
-    ) -> anyhow::Result<ClusterFile> {
-        let StartingTable {
-            view,
-            pending,
-            table,
-        } = starting_table;
-        let starting_root = match &self.collection {
-            Some(collection) => collection.lock().collect_from(table).get_root(),
-            None => self.plan.compute_starting_root(table),
-        };
-        let build_request = |base_table: &Table| proto::StoreStartingTableRequest {
-            raised_minimum_request_epoch: self.plan.get_raised_minimum_request_epoch(),
-            decided: Some(build_delta(view, base_table)),
-            pending: encode_borsh(pending).into(),
-            starting_root: encode_borsh(&starting_root).into(),
-        };
-        let delta_request = build_request(&self.base_table);
-        let whole_table_request = LazyLock::new(|| build_request(&Table::default()));
-        let stores = self.members.iter().map(|member| {
-            let request = if member.holds_base_table {
-                &delta_request
-            } else {
-                &*whole_table_request
-            };
-            retry_call(self.timeout, move || async move {
-                let mut client = self.hosts[member.host_index].client.clone();
-                let response = client.store_starting_table(request.clone()).await?;
-                Ok(BootNonce::try_from(&response.get_ref().boot_nonce[..])?)
-            })
-        });
-        let boot_nonces = collect_quorum(
-            "stored the starting table",
-            &self.plan,
-            STORE_GRACE_PERIOD,
-            stores,
-            self.report_progress,
-        )
-        .await?;
-        let mut file = ClusterFile {
-            starting_root,
-            starting_lease_clock_ms: self.cluster.read_lease_clock_ms(table),
-            ..self.plan.to_plan()
-        };
-        // Every new member is named, so none needs a fence, which would take a quorum of the others.
-        for ((node, member), boot_nonce) in
-            file.nodes.iter_mut().zip(&self.members).zip(boot_nonces)
-        {
-            node.boot_nonce = boot_nonce.or(member.boot_nonce);
-        }
-        Ok(file)
-    }
-
-    fn is_unreachable(&self, node: NodeIndex) -> bool {
+    pub fn is_unreachable(&self, node: NodeIndex) -> bool {
         (self.host_states.as_ref())
             .is_some_and(|states| states[usize::from(node)] == HostState::Unreachable)
     }
@@ -573,114 +507,12 @@ impl Coordinator {
             .collect()
     }
 
-    /// Seals a quorum, or in a forced change every reachable node, and joins their replies.
-    pub async fn seal_nodes(&self, seal: &Seal) -> anyhow::Result<SealedEpoch> {
-        let started_at = Instant::now();
-        let request = &proto::SealRequest {
-            seal: encode_borsh(seal).into(),
-            is_forced: self.is_forced,
-        };
-        let ask_node = |node, delay| async move {
-            tokio::time::sleep(delay).await;
-            let timeout = if self.is_forced && self.is_unreachable(node) {
-                UNREACHABLE_TIMEOUT
-            } else {
-                self.timeout
-            };
-            let timeout = timeout.saturating_sub(started_at.elapsed());
-            (
-                node,
-                retry_call(timeout, || self.fetch_reply(node, request.clone())).await,
-            )
-        };
-        let mut calls: FuturesUnordered<_> = self
-            .cluster
-            .get_all_nodes()
-            .iter()
-            .map(|node| ask_node(node, Duration::ZERO))
-            .collect();
-        let (mut replies, mut failures) = (SealReplies::default(), Vec::new());
-        let mut signed_replies = BTreeMap::new();
-        // Also of the replies that count toward no quorum.
-        let mut pending_by_node = BTreeMap::new();
-        let mut survivor_error = None;
-        while let Some((node, result)) = calls.next().await {
-            let host = &self.hosts[usize::from(node)];
-            match result {
-                Ok((reply, signed)) => {
-                    if let Some(signed) = signed {
-                        replies.insert(node, reply.clone());
-                        signed_replies.insert(node, signed);
-                    }
-                    pending_by_node.insert(node, reply.pending);
-                }
-                Err(error) => {
-                    let failure = describe_failure(&error);
-                    if !self.is_unreachable(node) && !pending_by_node.contains_key(&node) {
-                        survivor_error = Some(build_survivor_error(host, &failure));
-                    }
-                    failures.push(format!("{:?}: {failure}", host.name));
-                }
-            }
-            let view = self.views.borrow().clone();
-            let discard = |node| {
-                signed_replies.remove(&node);
-                calls.push(ask_node(node, RETRY_INTERVAL));
-            };
-            if let Some(starting_table) = replies.build_starting_table(
-                &self.cluster,
-                self.cluster.get_quorum(),
-                view,
-                discard,
-            ) {
-                (self.report_progress)(format!(
-                    "a quorum is sealed after {} ms",
-                    started_at.elapsed().as_millis()
-                ));
-                return Ok(SealedEpoch {
-                    starting_table,
-                    has_quorum: true,
-                    signed_replies: Vec::from_iter(signed_replies),
-                });
-            }
-        }
-        if !self.is_forced {
-            return Err(build_quorum_error(
-                "answered the seal",
-                self.cluster.get_file(),
-                replies.get_count(),
-                &failures,
-            ));
-        }
-        survivor_error.map_or(Ok(()), Err)?;
-        let view = self.views.borrow().clone();
-        (self.report_progress)(format!(
-            "warning: forced with {} of {} seal replies: updates saved after height {} may be lost",
-            replies.get_count(),
-            self.cluster.get_quorum(),
-            view.get_height()
-        ));
-        let collected = self.collected_requests.get(&view.get_height().epoch);
-        Ok(SealedEpoch {
-            has_quorum: false,
-            starting_table: StartingTable::new(
-                view,
-                pending_by_node
-                    .values()
-                    .flatten()
-                    .chain(collected.into_iter().flatten()),
-            ),
-            signed_replies: Vec::from_iter(signed_replies),
-        })
-    }
-
-    /// Returns the verified reply of `node`, once `views` has reached its certificate. It is signed
-    /// if the node has passed its fence.
-    async fn fetch_reply(
+    /// Returns the reply of `node`, once `views` has reached its certificate.
+    pub async fn fetch_reply(
         &self,
         node: NodeIndex,
         request: proto::SealRequest,
-    ) -> anyhow::Result<(SealReply, Option<SignedSealReply>)> {
+    ) -> anyhow::Result<FetchedReply> {
         let host = &self.hosts[usize::from(node)];
         let response = host.client.clone().seal(request).await?.into_inner();
         let (reply, signed) = if response.reply.is_empty() {
@@ -698,7 +530,11 @@ impl Coordinator {
             self.download_newer_table(host).await?;
         }
         self.views.subscribe().wait_for(is_reached).await?;
-        Ok((reply, signed))
+        Ok(FetchedReply {
+            reply,
+            signed,
+            boot_nonce: BootNonce::try_from(&response.boot_nonce[..]).ok(),
+        })
     }
 
     async fn download_newer_table(&self, host: &Host) -> anyhow::Result<()> {

@@ -4,29 +4,33 @@
 //! before any signature on that file exists, and a rerun replaces it only while none does.
 
 mod calls;
+mod closing;
 mod collected;
 mod coordinator;
 mod host;
+mod sealing;
 mod signers;
 mod survey;
 mod unreachable_nodes;
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Context;
 use curlew_client::Client;
-use curlew_rpc::proto::AddClusterFileRequest;
-use curlew_rpc::proto::cluster_files_client::ClusterFilesClient;
-use curlew_rpc::transport::Channel;
 use curlew_storage::files;
 use curlew_types::{
-    Cluster, ClusterFile, Height, Seal, decode_proof_height, encode_borsh, verify_starting_root,
+    Cluster, ClusterFile, Height, NodeIndex, NodeInfo, Seal, decode_proof_height, encode_borsh,
+    verify_starting_root,
 };
 
-use self::calls::{RETRY_INTERVAL, collect_quorum, retry_call};
-use self::coordinator::{Coordinator, SealedEpoch};
+use self::calls::{RETRY_INTERVAL, collect_quorum, retry_call, send_file};
+pub use self::closing::{Closing, Member, Preparation};
+use self::coordinator::Coordinator;
+use self::host::find_predecessor;
+use self::sealing::{SealedEpoch, TableDelivery};
 use self::signers::{Signers, is_key_reserved};
 use super::build_input_error;
 use super::sign::{get_proof_path, read_proof};
@@ -91,7 +95,10 @@ impl EpochChange {
     }
 
     /// Returns `None` if an earlier run has ended the epoch for good, so that its file is final.
-    async fn prepare_seal(&self, client: &Client) -> anyhow::Result<Option<Sealing>> {
+    async fn prepare_seal(
+        &self,
+        client: &Client,
+    ) -> anyhow::Result<Option<(Sealing, Preparation)>> {
         let (options, signers, file) = (&self.options, &self.signers, &self.file);
         let has_started = || !file.is_plan() && client.get_cluster().get_epoch() >= file.epoch;
         let mut proof = Vec::new();
@@ -106,7 +113,7 @@ impl EpochChange {
             }
         }
         let plan = file.to_plan();
-        let mut coordinator = match Coordinator::connect(client, &plan, signers, options).await {
+        let coordinator = match Coordinator::connect(client, &plan, signers, options).await {
             Err(_) if has_started() => return Ok(None),
             result => result?,
         };
@@ -120,50 +127,49 @@ impl EpochChange {
                 .await;
         }
         let seal = Seal::from_plan(&signed_plan?);
-        if !keeps_file {
-            coordinator.prepare_members(signers).await?;
-        } else if decode_proof_height(&proof, cluster)
-            .is_ok_and(|height| height < coordinator.get_height())
-        {
-            return Err(build_outdated_error(file, coordinator.get_height()));
-        }
-        Ok(Some(Sealing {
+        let height = coordinator.get_view().get_height();
+        let preparation = if !keeps_file {
+            coordinator.prepare_members(signers).await?
+        } else if decode_proof_height(&proof, cluster).is_ok_and(|proven| proven < height) {
+            return Err(build_outdated_error(file, height));
+        } else {
+            coordinator.start_preparation()
+        };
+        let sealing = Sealing {
             coordinator,
             seal,
             keeps_file,
-        }))
+        };
+        Ok(Some((sealing, preparation)))
     }
 
     /// Stores the starting table, the unsigned cluster file and the proof of its root.
     async fn close_epoch(
         &self,
         sealing: &Sealing,
-        sealed: &SealedEpoch,
+        sealed: &mut SealedEpoch<'_>,
         previous: &Cluster,
     ) -> anyhow::Result<ClusterFile> {
-        let (coordinator, path) = (&sealing.coordinator, &self.options.plan_file);
+        let (table, path) = (sealed.get_starting_table(), &self.options.plan_file);
         if self.options.is_forced {
-            collected::store_collected(path, previous, &sealed.starting_table)?;
+            collected::store_collected(path, previous, table)?;
         }
         let file = if !sealing.keeps_file {
-            coordinator
-                .store_starting_table(&sealed.starting_table)
-                .await?
-        } else if self
-            .file
-            .compute_starting_root(&sealed.starting_table.table)
-            == self.file.starting_root
-        {
+            sealed.store_starting_table().await?
+        } else if self.file.compute_starting_root(&table.table) == self.file.starting_root {
             self.file.clone()
         } else {
-            return Err(build_outdated_error(&self.file, coordinator.get_height()));
+            return Err(build_outdated_error(
+                &self.file,
+                sealing.coordinator.get_view().get_height(),
+            ));
         };
         // The proof also tells a rerun whether a tombstone collection was forced.
         if !self.options.signer_commands.is_empty() || file.has_complete_collection() {
             // Like a backup, it holds the whole table.
             let proof_path = get_proof_path(path);
             std::fs::remove_file(&proof_path).ok();
-            files::write_secret(&proof_path, sealed.encode_proof(previous))?;
+            files::write_secret(&proof_path, sealed.encode_proof())?;
         }
         files::write_atomically(path, file.to_toml())?;
         Ok(file)
@@ -172,8 +178,9 @@ impl EpochChange {
     async fn finish_change(
         &self,
         client: &Client,
-        sealing: Option<Sealing>,
+        sealing: Option<(Sealing, Preparation)>,
     ) -> anyhow::Result<(ClusterFile, Height)> {
+        let (sealing, preparation) = sealing.unzip();
         let path = &self.options.plan_file;
         let previous = client.get_cluster().select_epoch(
             self.file
@@ -182,14 +189,20 @@ impl EpochChange {
         );
         let _seal_tasks = (sealing.as_ref())
             .map(|sealing| sealing.coordinator.seal_returning_nodes(&sealing.seal));
-        let (mut file, forcing_coordinator) = match &sealing {
-            Some(sealing) => {
-                let sealed = sealing.coordinator.seal_nodes(&sealing.seal).await?;
-                let file = self.close_epoch(sealing, &sealed, previous).await?;
-                (file, (!sealed.has_quorum).then_some(&sealing.coordinator))
+        let (mut file, sealed) = match sealing.as_ref().zip(preparation) {
+            Some((sealing, preparation)) => {
+                let closing = Closing::new(preparation);
+                let mut sealed =
+                    SealedEpoch::seal_nodes(&sealing.coordinator, closing, &sealing.seal).await?;
+                (
+                    self.close_epoch(sealing, &mut sealed, previous).await?,
+                    Some(sealed),
+                )
             }
             None => (self.file.clone(), None),
         };
+        let forcing_coordinator = (sealing.as_ref().map(|sealing| &sealing.coordinator))
+            .filter(|_| sealed.as_ref().is_some_and(|sealed| !sealed.has_quorum));
         // A signature binds a key, and the signed file makes a survivor discard its table.
         let check_survey = || forcing_coordinator.map_or(Ok(()), Coordinator::check_survey);
         check_survey()?;
@@ -214,8 +227,10 @@ impl EpochChange {
             files::write_atomically(path, file.to_toml())?;
         }
         check_survey()?;
-        let channels = (sealing.iter()).flat_map(|sealing| sealing.coordinator.iter_channels());
-        let height = start_epoch(client, previous, &file, channels, &self.options).await?;
+        let table_deliveries = (sealed.as_ref().zip(sealing.as_ref()))
+            .map(|(sealed, sealing)| sealed.send_file(&file, !sealing.keeps_file))
+            .unwrap_or_default();
+        let height = start_epoch(client, previous, &file, table_deliveries, &self.options).await?;
         Ok((file, height))
     }
 }
@@ -243,43 +258,33 @@ async fn start_epoch(
     client: &Client,
     previous: &Cluster,
     file: &ClusterFile,
-    open_channels: impl Iterator<Item = &Channel>,
+    table_deliveries: BTreeMap<NodeIndex, TableDelivery>,
     options: &EpochChangeOptions,
 ) -> anyhow::Result<Height> {
     let (connector, timeout) = (client.get_connector(), options.timeout);
-    let request = AddClusterFileRequest {
-        cluster_file: encode_borsh(file).into(),
+    let cluster_file = bytes::Bytes::from(encode_borsh(file));
+    let send_to = |node: &NodeInfo, member: Option<NodeIndex>| {
+        let channel = connector.connect_identity(node.api_address, node.identity_key)?;
+        let table_delivery = member.and_then(|member| table_deliveries.get(&member).cloned());
+        anyhow::Ok(send_file(
+            channel,
+            cluster_file.clone(),
+            table_delivery,
+            timeout,
+        ))
     };
-    let send_file = |channel| {
-        let (client, request) = (ClusterFilesClient::new(channel), request.clone());
-        retry_call(timeout, move || {
-            let (mut client, request) = (client.clone(), request.clone());
-            async move { Ok(client.add_cluster_file(request).await?) }
-        })
-    };
-    // These need no handshakes, which would add two round trips to the commit gap.
-    for channel in open_channels {
-        tokio::spawn(send_file(channel.clone()));
-    }
     // A node with a new address or key is still reached through its old ones.
-    for node in &previous.get_file().nodes {
-        let identity = (node.api_address, node.identity_key);
-        if !file
-            .nodes
-            .iter()
-            .any(|next| (next.api_address, next.identity_key) == identity)
-        {
-            tokio::spawn(send_file(
-                connector.connect_identity(identity.0, identity.1)?,
-            ));
+    for (node, index) in previous.get_file().nodes.iter().zip(0..) {
+        let get_identity = |node: &NodeInfo| (node.api_address, node.identity_key);
+        if !(file.nodes.iter()).any(|next| get_identity(next) == get_identity(node)) {
+            let is_successor = |next| find_predecessor(previous, next) == Some(index);
+            let member = file.nodes.iter().position(is_successor);
+            tokio::spawn(send_to(node, member.map(|member| member as NodeIndex))?);
         }
     }
-    let mut deliveries = Vec::new();
-    for node in &file.nodes {
-        deliveries.push(send_file(
-            connector.connect_identity(node.api_address, node.identity_key)?,
-        ));
-    }
+    let deliveries = (file.nodes.iter().zip(0..))
+        .map(|(node, member)| send_to(node, Some(member)))
+        .collect::<anyhow::Result<Vec<_>>>()?;
     collect_quorum(
         "accepted the cluster file",
         file,

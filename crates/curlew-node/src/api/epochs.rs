@@ -6,21 +6,24 @@ use std::time::Duration;
 use bytes::Bytes;
 use curlew_client::chain::ClusterChain;
 use curlew_protocol::{Decided, Event, Role};
+use curlew_rpc::proto::cluster_files_server::ClusterFiles;
 use curlew_rpc::proto::epochs_server::{Epochs, EpochsServer};
 use curlew_rpc::proto::{self, COORDINATOR_TOKEN_KEY, CertifiedDelta};
 use curlew_table::{Delta, PreparedCollection, Table};
 use curlew_types::{
     BootNonce, Cluster, ClusterFile, CoordinatorToken, NodeIndex, NodeKey, NodeKeys, Seal,
-    SignedSealReply, WireRequest, decode_optional_certificate, verify_pending_requests,
+    SignedSealReply, WireRequest,
 };
 use parking_lot::Mutex;
 use tonic::service::Routes;
 use tonic::service::interceptor::InterceptedService;
 use tonic::{Request, Response, Status};
 
+use crate::collection_slot::CollectionSlot;
 use crate::epoch_poller::store_plan;
-use crate::handover::{StoredStart, collect_tombstones};
+use crate::handover::StoredStart;
 use crate::membership::check_plan_keys;
+use crate::sealed_table::{StepResult, build_decided, rebuild_sealed_table};
 use crate::shared::Shared;
 use crate::standby::Standby;
 use crate::threads::exit_with_failure;
@@ -29,10 +32,11 @@ use crate::{NodeConfig, previous_view};
 
 /// Fits a whole table. Only an administrator's messages are decoded.
 const MAX_MESSAGE_BYTES: usize = 1 << 30;
-/// A voting node answers a seal after one fsync.
-const SEAL_TIMEOUT: Duration = Duration::from_secs(1);
-
-type StepResult<T> = Result<T, Box<dyn std::error::Error + Send + Sync>>;
+/// A prepared collection takes a second table's memory, and a coordinator may abandon its plan. A
+/// change that comes later only pauses writes for longer.
+const COLLECTION_LIFETIME: Duration = Duration::from_secs(300);
+/// A voting node answers a seal after its drain and one fsync.
+const SEAL_TIMEOUT: Duration = Duration::from_millis(1500);
 
 #[derive(Clone)]
 pub(crate) enum Participant {
@@ -52,8 +56,7 @@ pub(crate) struct EpochsService {
     pub pinned_table: Arc<Mutex<Table>>,
     /// Locked while a start is stored. A call can outlive the epoch, whose end removes its starts.
     pub has_ended: Arc<Mutex<bool>>,
-    /// Of the last plan, if that has a lagging collection. It keeps the work out of the commit gap.
-    pub collection: Arc<Mutex<Option<PreparedCollection>>>,
+    pub collection: CollectionSlot,
 }
 
 /// An extension of each request: the index of its token's signer in `administrator_keys`.
@@ -158,36 +161,6 @@ impl EpochsService {
         Ok((!is_lost || !is_empty).then_some((decided, Vec::new())))
     }
 
-    /// Returns the table of `message` and its delta, unless `decided` is at least as high.
-    fn build_decided(
-        &self,
-        decided: &Decided,
-        message: &CertifiedDelta,
-    ) -> StepResult<Option<(Decided, Delta)>> {
-        // The chain may have gained earlier epochs since this one began.
-        let newest = self.chain.get_newest();
-        let cluster = newest.select_epoch(self.cluster.get_hash());
-        let (certificate, height) = decode_optional_certificate(&message.certificate, cluster)?;
-        if height <= decided.get_height() {
-            return Ok(None);
-        }
-        let root = Decided::get_expected_root(
-            certificate.as_ref(),
-            cluster.select_epoch_number(height.epoch),
-        );
-        let (table, delta) = decided
-            .get_table()
-            .join_delta_with_root(&message.delta, root)?;
-        Ok(Some((
-            Decided::new(
-                certificate,
-                table,
-                cluster.select_epoch_number(height.epoch),
-            )?,
-            delta,
-        )))
-    }
-
     /// Stores `delta` under this process's boot nonce, and returns that nonce.
     fn store_start(&self, delta: Delta, administrator: AdministratorIndex) -> StepResult<Bytes> {
         let (boot_nonce, has_ended) = (self.boot_nonce, self.has_ended.lock());
@@ -213,6 +186,7 @@ impl EpochsService {
                 .map_err(|_| format!("no seal reply within {SEAL_TIMEOUT:?}"))??;
         let mut response = proto::SealResponse::default();
         if has_passed_fence {
+            response.boot_nonce = self.boot_nonce.to_vec().into();
             response.reply =
                 super::encode_field(&SignedSealReply::sign(*reply, &self.cluster, &*self.keys));
         } else if request.is_forced {
@@ -256,7 +230,9 @@ impl Epochs for EpochsService {
             let collection = (plan.get_raised_minimum_request_epoch())
                 .filter(|_| !plan.has_complete_collection())
                 .map(|epoch| PreparedCollection::new(table, epoch));
-            *service.collection.lock() = collection;
+            service
+                .collection
+                .replace_collection(collection, COLLECTION_LIFETIME);
             Ok(proto::CheckPlanResponse {
                 is_lost: service.is_lost_member(),
                 boot_nonce: service.store_start(Delta::default(), administrator)?,
@@ -330,8 +306,11 @@ impl Epochs for EpochsService {
             };
             let mut standby = standby.lock();
             let standby = standby.as_mut().ok_or("the epoch has ended")?;
+            // The chain may have gained earlier epochs since this one began.
+            let newest = service.chain.get_newest();
+            let cluster = newest.select_epoch(service.cluster.get_hash());
             if let Some((decided, delta)) =
-                service.build_decided(&standby.decided, request.get_ref())?
+                build_decided(cluster, &standby.decided, request.get_ref())?
             {
                 let view = decided.get_view().ok_or("certificate is missing")?.clone();
                 (service.cluster).check_hash(view.get_certificate().get_header().cluster_hash)?;
@@ -356,32 +335,14 @@ impl Epochs for EpochsService {
         request: Request<proto::StoreStartingTableRequest>,
     ) -> Result<Response<proto::StoreStartingTableResponse>, Status> {
         let (administrator, message) = (get_administrator(&request)?, request.into_inner());
-        self.run_step(move |service| {
+        let cluster_file = message.cluster_file.clone();
+        let store_table = self.run_step(move |service| {
             let (decided, is_durable) = service.get_decided()?;
-            let newer =
-                service.build_decided(&decided, &message.decided.ok_or("decided is missing")?)?;
-            let base = newer.as_ref().map_or(&decided, |(newer, _)| newer);
-            let pending: Vec<WireRequest> = borsh::from_slice(&message.pending)?;
             let newest = service.chain.get_newest();
             let cluster = newest.select_epoch(service.cluster.get_hash());
-            verify_pending_requests(&pending, cluster, base.get_height().epoch)?;
-            let table = (base.get_table())
-                .join_records(pending.iter().flat_map(|request| request.iter_records()));
-            let starting_table = collect_tombstones(
-                &table,
-                message.raised_minimum_request_epoch,
-                &mut service.collection.lock(),
-            );
-            let (actual, expected) = (
-                starting_table.get_root(),
-                borsh::from_slice::<curlew_types::Hash>(&message.starting_root)?,
-            );
-            if actual != expected {
-                return Err(format!(
-                    "the rebuilt root is {actual}, expected starting_root {expected}"
-                )
-                .into());
-            }
+            let table = service.collection.use_collection(|collection| {
+                rebuild_sealed_table(cluster, &decided, &message, collection)
+            })?;
             let durable_table = if is_durable {
                 decided.get_table()
             } else {
@@ -390,7 +351,12 @@ impl Epochs for EpochsService {
             Ok(proto::StoreStartingTableResponse {
                 boot_nonce: service.store_start(table.diff(durable_table), administrator)?,
             })
-        })
-        .await
+        });
+        let response = store_table.await?;
+        if !cluster_file.is_empty() {
+            let request = Request::new(proto::AddClusterFileRequest { cluster_file });
+            self.chain.add_cluster_file(request).await?;
+        }
+        Ok(response)
     }
 }

@@ -23,6 +23,10 @@ const MIN_CLUSTER_WINDOW: f64 = 396_000.0;
 pub struct Load {
     /// One after a quorum has reported a batch of this node's lane late. It then falls to zero.
     pub congestion: f64,
+    /// The size of the requests that this node has recently answered.
+    pub receipt_bytes_per_second: usize,
+    /// The same for the whole cluster.
+    pub decided_bytes_per_second: usize,
 }
 
 /// An admitted request's part of the window, until [`Admission::complete`] or [`Admission::cancel`].
@@ -305,7 +309,10 @@ mod tests {
     fn lower_minimum_only_while_lane_is_congested() {
         let mut admission = Admission::new(120);
         for (congestion, expected_window) in [(0.0, 3300), (0.75, 825), (1.0, 206), (0.0, 3300)] {
-            admission.set_load(Load { congestion });
+            admission.set_load(Load {
+                congestion,
+                ..Load::default()
+            });
             assert_eq!(admission.get_window(), expected_window);
         }
     }

@@ -124,6 +124,11 @@ impl Ingress {
         (self.receipts.get_sum() as f64 / duration.as_secs_f64()) as usize
     }
 
+    pub fn restore_receipt_rate(&mut self, bytes_per_second: usize, now: Duration) {
+        let byte_count = bytes_per_second as f64 * REQUEST_LIFETIME.as_secs_f64();
+        self.receipts.add_amount(byte_count as usize, now);
+    }
+
     pub fn answer_decided(&mut self, context: &mut Context, safety: &Safety) {
         let Some(view) = safety.get_decided().get_view() else {
             return;

@@ -73,6 +73,8 @@ pub(crate) struct Mempool {
     verifier: Verifier,
     throttle: Throttle,
     decided_rate: DecidedRate,
+    /// At the last poll.
+    receipt_bytes_per_second: usize,
     /// The heights at which the chain took its most recent requests.
     proposed_heights: RecentIds<Height>,
     next_queue_job_at: Duration,
@@ -106,6 +108,7 @@ impl Mempool {
             verifier: Verifier::new(),
             throttle: Throttle::new(cluster.get_node_count()),
             decided_rate: DecidedRate::default(),
+            receipt_bytes_per_second: 0,
             proposed_heights: RecentIds::new(PROPOSED_ID_COUNT),
             next_queue_job_at: Duration::ZERO,
             bypassed_since: None,
@@ -120,7 +123,16 @@ impl Mempool {
     pub fn get_load(&self) -> Load {
         Load {
             congestion: 1.0 - self.writer.window.get_recovery(),
+            receipt_bytes_per_second: self.receipt_bytes_per_second,
+            decided_bytes_per_second: self.decided_rate.get_bytes_per_second(),
         }
+    }
+
+    /// Sizes the windows for the `load` of the previous epoch, whose backlog arrives at once.
+    pub fn restore_load(&mut self, context: &Context, load: Load) {
+        self.receipt_bytes_per_second = load.receipt_bytes_per_second;
+        (self.ingress).restore_receipt_rate(load.receipt_bytes_per_second, context.now);
+        self.decided_rate = DecidedRate::new(load.decided_bytes_per_second, context.now);
     }
 
     /// See [`crate::Status::has_timed_out_request`]. It lasts until a client's retry would time out too.
@@ -353,8 +365,9 @@ impl Mempool {
             self.writer.record_missing_quorum(context.now);
             self.lanes.restart_timers(context.now);
         }
+        self.receipt_bytes_per_second = self.ingress.compute_receipt_rate(context);
         let (min_forward_bytes, min_lane_bytes) =
-            compute_min_windows(&context.cluster, self.ingress.compute_receipt_rate(context));
+            compute_min_windows(&context.cluster, self.receipt_bytes_per_second);
         (self.forwarder.window).update_limits(context, min_forward_bytes);
         self.writer.window.update_limits(context, min_lane_bytes);
     }

@@ -109,6 +109,13 @@ pub(super) struct DecidedRate {
 }
 
 impl DecidedRate {
+    pub fn new(bytes_per_second: usize, now: Duration) -> Self {
+        Self {
+            bytes_per_second: bytes_per_second as f64,
+            updated_at: now,
+        }
+    }
+
     pub fn record_adoption(&mut self, byte_count: usize, now: Duration) {
         let elapsed = now - std::mem::replace(&mut self.updated_at, now);
         let decay = (-elapsed

@@ -249,6 +249,16 @@ impl Pacemaker {
         (self.elections).add_supporter(context, node, term, HEARTBEAT_INTERVAL * 23 / 10);
     }
 
+    /// Votes without waiting for complaints, so that an epoch's first heartbeats elect its proposer.
+    /// The term has the candidates of `previous_term`, which spares a second change by placement.
+    /// If the nodes disagree on that, their complaints elect term 1.
+    pub fn vote_for_first_term(&mut self, context: &Context, previous_term: u64) {
+        let cluster = &context.cluster;
+        let term = Candidates::from_term(cluster, previous_term.max(1)).find_next_term(cluster, 0);
+        let vote = TermVote::sign(cluster, term, context.node, &*context.signer);
+        self.elections.add_vote(context, vote);
+    }
+
     pub fn handle_vote(&mut self, context: &Context, vote: TermVote) {
         self.elections.add_vote(context, vote);
     }

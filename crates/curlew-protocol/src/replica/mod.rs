@@ -1,6 +1,7 @@
 //! One node's protocol: routes events to the components, and their outputs to each other.
 
 mod deciding;
+mod draining;
 mod peers;
 mod voting;
 
@@ -15,7 +16,9 @@ use crate::Role;
 use crate::catch_up::CatchUp;
 use crate::context::Context;
 use crate::dissemination::Dissemination;
-use crate::interface::{Action, Counters, Event, Now, ReplicaConfig, StateMachine, Status};
+use crate::interface::{
+    Action, Counters, Event, Now, PreviousEpoch, ReplicaConfig, StateMachine, Status,
+};
 use crate::mempool::Mempool;
 use crate::outbox::Effect;
 use crate::pacemaker::{Observations, Pacemaker};
@@ -35,6 +38,8 @@ pub struct Replica {
     next_verification_at: Duration,
     is_checkpoint_requested: bool,
     is_stopping: bool,
+    /// The arrival of a seal that has not taken effect yet.
+    drain_started_at: Option<Duration>,
     sync_monitor: SyncMonitor,
     /// At the last poll, the first reason for not voting that is neither the node's role nor a seal.
     stall_reason: Option<NonVotingReason>,
@@ -65,6 +70,7 @@ impl Replica {
             next_verification_at: Duration::ZERO,
             is_checkpoint_requested: false,
             is_stopping: false,
+            drain_started_at: None,
             sync_monitor: SyncMonitor::default(),
             stall_reason: None,
             is_blocked: false,
@@ -83,8 +89,10 @@ impl Replica {
 
     /// Votes as soon as the node holds the starting table. Only for a node whose current
     /// process the cluster file names: no earlier process can have voted in this epoch.
-    pub fn skip_fence(&mut self) {
+    pub fn skip_fence(&mut self, previous: PreviousEpoch) {
         self.safety.skip_fence(&self.context.lend_to_safety());
+        (self.pacemaker).vote_for_first_term(&self.context, previous.term);
+        self.mempool.restore_load(&self.context, previous.load);
     }
 
     fn dispatch_event(&mut self, event: Event) {
@@ -102,7 +110,7 @@ impl Replica {
             Event::Verified(output) => self.handle_verified(output),
             Event::ViewRequested => self.verify_newest_certificate(),
             Event::CheckpointRequested => self.is_checkpoint_requested = true,
-            Event::Seal => (self.safety).handle_seal(&mut context.lend_to_safety()),
+            Event::Seal => self.handle_seal(),
             Event::StartingTable(table) => {
                 if self
                     .safety
@@ -323,7 +331,7 @@ impl Replica {
             is_voting: self.safety.get_role() == Role::Voting,
             lost_nodes: self.get_lost_nodes(),
             has_quorum,
-            is_sealed: self.safety.is_sealed(),
+            is_sealed: self.safety.is_sealed() || self.is_draining(),
             newest_height: self.safety.get_certificates().get_newest_height(),
         };
         let links = &mut self.dissemination.links;
@@ -367,6 +375,7 @@ impl StateMachine for Replica {
     fn handle_event(&mut self, now: Now, event: Event) -> Vec<Action> {
         (self.context.now, self.context.unix_us) = (now.monotonic, now.unix_us);
         self.dispatch_event(event);
+        self.poll_drain();
         if self.is_checkpoint_requested && self.safety.is_publishing() {
             self.is_checkpoint_requested = false;
             let evidence = self.context.penalties.evidence.values().cloned().collect();

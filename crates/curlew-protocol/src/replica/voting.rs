@@ -190,7 +190,7 @@ impl Replica {
     /// Returns when the next proposal is due, if this node may propose.
     fn get_proposal_deadline(&self) -> Option<Duration> {
         let (proposer, intake) = (self.dissemination.proposer.as_ref()?, &self.mempool.intake);
-        (proposer.is_term_synced && self.safety.may_sign()).then(|| {
+        (proposer.is_term_synced && self.safety.may_sign() && !self.is_draining()).then(|| {
             (proposer.pacing).get_deadline(intake.has_requests(), intake.is_proposal_full())
         })
     }

@@ -20,7 +20,7 @@ pub use origins::{DEFAULT_LEASE_S, DEFAULT_ORIGIN_NAME, Labels, MIN_LEASE_S, Ori
 pub use policy::{Policy, PrefixLengths};
 pub(crate) use validation::{build_field_error, check_node_count, check_range};
 
-use crate::crypto::ClusterVerifier;
+use crate::crypto::{ClusterVerifier, SignatureCache};
 use crate::{
     BeaconShare, Domain, Error, Hash, Height, NodeIndex, NodeKey, NodeKeys, NodeSet, OperatorId,
     PublicKey, RegionIndex, Result, Verifier,
@@ -45,12 +45,18 @@ pub struct Cluster {
     region_nodes: Vec<NodeSet>,
     operator_indexes: HashMap<OperatorId, usize>,
     verifier: Arc<dyn Verifier>,
+    /// One for all epochs, so that the requests in flight at a change are not verified again.
+    signature_cache: Arc<SignatureCache>,
     previous: Option<Arc<Cluster>>,
 }
 
 impl Cluster {
     /// Validates `file`, except for the slow checks of [`Self::verify_keys`].
     pub fn new(file: ClusterFile) -> Result<Self> {
+        Self::with_cache(file, Arc::default())
+    }
+
+    fn with_cache(file: ClusterFile, signature_cache: Arc<SignatureCache>) -> Result<Self> {
         validation::check_fields(&file)?;
         let mut region_nodes = vec![NodeSet::default(); file.regions.len()];
         for (index, node) in file.nodes.iter().enumerate() {
@@ -66,7 +72,8 @@ impl Cluster {
                 .map(|operator| operator.id)
                 .zip(0..)
                 .collect(),
-            verifier: Arc::new(ClusterVerifier::new(&file)?),
+            verifier: Arc::new(ClusterVerifier::new(&file)?.with_cache(signature_cache.clone())),
+            signature_cache,
             file: Arc::new(file),
             previous: None,
         };
@@ -146,7 +153,13 @@ impl Cluster {
 
     /// Checks that `next` is the file of the following epoch, signed by this epoch's administrators.
     pub fn verify_successor(&self, next: &Cluster) -> Result<()> {
-        let (file, epoch) = (&next.file, self.get_epoch() + 1);
+        self.check_successor(&next.file)?;
+        self.verify_file_signatures(next)
+    }
+
+    /// Like [`Self::verify_successor`] without the signatures, so that it also applies to a plan.
+    pub fn check_successor(&self, file: &ClusterFile) -> Result<()> {
+        let epoch = self.get_epoch() + 1;
         check_range(
             "cluster_id",
             file.cluster_id,
@@ -162,8 +175,7 @@ impl Cluster {
         )?;
         self.check_next_format_version(file)?;
         self.check_next_origins(file)?;
-        self.check_next_collection(file)?;
-        self.verify_file_signatures(next)
+        self.check_next_collection(file)
     }
 
     /// Allows no collection, a complete one or a lagging one (`docs/protocol.md` section 10). So a
@@ -198,7 +210,7 @@ impl Cluster {
 
     /// Validates `file` as the following epoch's. The result remembers this epoch.
     pub fn build_successor(self: &Arc<Self>, file: ClusterFile) -> Result<Self> {
-        let mut next = Self::new(file)?;
+        let mut next = Self::with_cache(file, self.signature_cache.clone())?;
         self.verify_successor(&next)?;
         next.previous = Some(self.clone());
         Ok(next)

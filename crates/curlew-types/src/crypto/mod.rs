@@ -17,6 +17,7 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use counts::{VerificationCounts, get_verification_counts};
 use serde::{Deserialize, Serialize};
+pub(crate) use signature_cache::SignatureCache;
 pub(crate) use verifier::ClusterVerifier;
 
 use crate::{NodeIndex, NodeSet, OperatorId};

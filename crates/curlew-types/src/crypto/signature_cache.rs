@@ -28,15 +28,15 @@ impl CacheKey {
 
 /// The current generation and the previous one.
 #[derive(Default)]
-pub(super) struct SignatureCache(Mutex<[HashSet<CacheKey>; 2]>);
+pub(crate) struct SignatureCache(Mutex<[HashSet<CacheKey>; 2]>);
 
 impl SignatureCache {
-    pub fn remove_verified<T>(&self, signatures: &mut Vec<(CacheKey, T)>) {
+    pub(super) fn remove_verified<T>(&self, signatures: &mut Vec<(CacheKey, T)>) {
         let generations = self.0.lock().expect("no holder of the lock panics");
         signatures.retain(|(key, _)| !generations.iter().any(|keys| keys.contains(key)));
     }
 
-    pub fn insert_verified(&self, keys: impl IntoIterator<Item = CacheKey>) {
+    pub(super) fn insert_verified(&self, keys: impl IntoIterator<Item = CacheKey>) {
         let [current, previous] = &mut *self.0.lock().expect("no holder of the lock panics");
         for key in keys {
             if current.len() == GENERATION_ENTRY_COUNT {

@@ -1,3 +1,5 @@
+use std::sync::Arc;
+
 use blst::MultiPoint;
 use blst::min_sig::{self, AggregatePublicKey};
 use foldhash::HashMap;
@@ -18,7 +20,7 @@ use crate::{
 pub(crate) struct ClusterVerifier {
     identity_keys: Vec<PublicKey>,
     operator_keys: HashMap<OperatorId, OperatorPublicKey>,
-    signature_cache: SignatureCache,
+    signature_cache: Arc<SignatureCache>,
     all_nodes: NodeSet,
     vote_keys: Vec<min_sig::PublicKey>,
     vote_key_sum: AggregatePublicKey,
@@ -53,13 +55,21 @@ impl ClusterVerifier {
                 .iter()
                 .map(|operator| (operator.id, OperatorPublicKey::new(operator.public_key)))
                 .collect(),
-            signature_cache: SignatureCache::default(),
+            signature_cache: Arc::default(),
             all_nodes: (0..file.nodes.len() as NodeIndex).collect(),
             vote_key_sum: vote_keys.add(),
             vote_keys,
             share_keys,
             beacon_key: decode_key(&file.beacon.public_key, format_args!("beacon.public_key"))?,
         })
+    }
+
+    /// Shares `signature_cache` with the verifiers of other epochs. Its entries cover the public key.
+    pub(crate) fn with_cache(self, signature_cache: Arc<SignatureCache>) -> Self {
+        Self {
+            signature_cache,
+            ..self
+        }
     }
 
     /// Checks that every quorum of term votes, and no smaller set, combines into a term certificate.
@@ -228,7 +238,7 @@ mod tests {
                     });
                     let large_batch = [&[batch[0]; 15][..], &batch].concat();
                     for signatures in [&batch[1..], &batch, &large_batch] {
-                        verifier.signature_cache = SignatureCache::default();
+                        verifier.signature_cache = Arc::default();
                         let result = verifier.verify_operator_signatures(signatures);
                         assert_eq!(result, *is_valid, "key {key}, signature {crafted}");
                     }

@@ -458,3 +458,24 @@ fn finish_interrupted_change_through_node_addresses() {
     deployment.run_json(&change);
     deployment.add_route("192.0.2.1", "--config noc.toml");
 }
+
+#[test]
+fn seal_no_node_for_plan_that_cannot_follow_current_epoch() {
+    let deployment = Deployment::start();
+    deployment.change_epoch();
+    deployment.assemble_plan();
+    let field = "minimum_request_epoch";
+    deployment.edit_file(
+        "plan.toml",
+        &format!("{field} = 1"),
+        &format!("{field} = 2"),
+    );
+    deployment.expect_error(2, "admin check plan.toml --config noc.toml", field);
+    deployment.expect_error(
+        2,
+        &format!("{CHANGE_EPOCH} --key bob.key"),
+        "has sealed no node",
+    );
+    deployment.add_route("192.0.2.1", "--config noc.toml");
+    deployment.change_epoch();
+}

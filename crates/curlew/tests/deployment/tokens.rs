@@ -50,7 +50,7 @@ async fn keep_starting_table_beside_those_of_other_administrator() {
                     }),
                     pending: pending.clone().into(),
                     starting_root: encode_borsh(&root).into(),
-                    raised_minimum_request_epoch: None,
+                    ..Default::default()
                 });
                 (call.metadata_mut()).insert_bin(COORDINATOR_TOKEN_KEY, token.clone());
                 call

@@ -28,6 +28,8 @@ pub enum Step {
     ColdStart,
     AcceptPlan,
     AnswerSeal,
+    /// The process that has accepted the plan answers the seal without pending requests.
+    ReportDecidedTable,
     /// A coordinator joins a quorum of seal replies to this entry.
     JoinReplies(Entry),
     StoreStartingTable(Entry),
@@ -141,6 +143,10 @@ fn list_member_steps(config: &Config, state: &State, index: usize, steps: &mut V
         return;
     }
     if disk.is_sealed {
+        let is_drained = config.check_rule(Rule::HolderHasNoPending, disk.pending.is_none());
+        if is_drained && node.reported_nonce == Some(node.boot_nonce) {
+            steps.push(Step::ReportDecidedTable);
+        }
         return;
     }
     steps.extend(file.is_none().then_some(Step::AnswerSeal));
@@ -192,6 +198,7 @@ pub fn apply_step(config: &Config, state: &mut State, index: usize, step: Step) 
         Step::ColdStart => node.is_voting = true,
         Step::AcceptPlan => store_start(config, state, index, 0),
         Step::AnswerSeal => node.disk.is_sealed = true,
+        Step::ReportDecidedTable => node.reported_entries |= get_bit(node.disk.get_accepted()),
         Step::JoinReplies(entry) => insert_sorted(&mut state.joined_entries, entry),
         Step::StoreStartingTable(entry) => store_start(config, state, index, get_bit(entry)),
         Step::SignFile(entry) => state.files.push(ClusterFile {
@@ -287,7 +294,8 @@ fn enter_epoch(config: &Config, state: &mut State, index: usize, file: u8) {
     let has_stored_table = state.joined_entries.iter().any(|&entry| {
         disk.stored.entries & get_bit(entry) != 0
             && state.collect_tombstone(entry.max(disk.decided_entry)) == starting_entry
-    });
+    }) || (disk.stored.boot_nonces != 0
+        && state.collect_tombstone(disk.decided_entry) == starting_entry);
     let decided_entry = if has_stored_table {
         starting_entry
     } else if state.is_collecting() && config.has_rule(Rule::DiscardOldTable) {

@@ -2,6 +2,7 @@
 
 mod client;
 mod clients;
+mod coordinator;
 mod report;
 mod rewrite;
 mod scenario;
@@ -17,6 +18,7 @@ use anyhow::Result;
 use curlew_testnet::Topology;
 use curlew_types::Height;
 
+use self::coordinator::Coordinator;
 use self::report::Totals;
 pub use self::report::{LoadReport, Window};
 use self::rewrite::RewriteReport;
@@ -63,6 +65,12 @@ pub struct LoadOptions {
     /// The start of the fault and of the second window
     #[arg(long, default_value_t = 2)]
     pub fault_at_s: u16,
+    /// Also change the epoch at this time [default: that of the fault in the scenario `epoch`]
+    #[arg(long)]
+    pub epoch_at_s: Option<u16>,
+    /// Nodes that the epoch change replaces
+    #[arg(long = "replaced-nodes", value_name = "N", default_value_t = 0)]
+    pub replaced_node_count: usize,
     /// The duration of the partitions, lagging-quorum, kill-all, half-cores, slow-links and overload
     #[arg(long, default_value_t = 5)]
     pub fault_duration_s: u16,
@@ -85,6 +93,13 @@ pub struct LoadOptions {
     pub is_traced: bool,
 }
 
+impl LoadOptions {
+    fn get_epoch_time(&self) -> Option<Duration> {
+        let default = matches!(self.scenario, Scenario::Epoch).then_some(self.fault_at_s);
+        self.epoch_at_s.or(default).map(to_duration)
+    }
+}
+
 fn start_cluster(options: &LoadOptions) -> Result<Simulator> {
     let mut operators = Operators {
         count: OPERATOR_COUNT + u32::from(matches!(options.scenario, Scenario::Bulk)),
@@ -98,7 +113,9 @@ fn start_cluster(options: &LoadOptions) -> Result<Simulator> {
         topology: Some(Topology::default()),
         resources: Some(options.resources),
         has_large_tables: !options.checks_safety,
-        discards_log: !options.checks_safety && !options.scenario.restarts_nodes(),
+        discards_log: !options.checks_safety
+            && !options.scenario.restarts_nodes()
+            && options.get_epoch_time().is_none(),
         shares_batches: options.node_count > MAX_UNSHARED_NODE_COUNT,
         is_traced: options.is_traced,
         ..Config::new(options.node_count.into(), options.seed)
@@ -130,6 +147,7 @@ pub fn run_load(options: LoadOptions) -> Result<LoadReport> {
         process.usage = Usage::default();
     }
     let (mut was_active, mut totals) = (false, Vec::new());
+    let mut coordinator = None;
     while simulator.now <= started_at + duration || !workload.is_idle() {
         let elapsed = simulator.now - started_at;
         if elapsed.subsec_nanos() == 0 {
@@ -141,6 +159,12 @@ pub fn run_load(options: LoadOptions) -> Result<LoadReport> {
             (false, true) => scenario.start_fault(&mut simulator, &mut workload)?,
             (true, false) => scenario.end_fault(&mut simulator, &mut workload)?,
             _ => {}
+        }
+        if options.get_epoch_time() == Some(elapsed) {
+            coordinator = Some(Coordinator::start(&simulator, options.replaced_node_count)?);
+        }
+        if let Some(coordinator) = &mut coordinator {
+            coordinator.poll(&mut simulator, &mut workload.clients.streams)?;
         }
         if is_active && scenario.removes_quorum() {
             workload.last_outage_at = Some(elapsed);

@@ -11,12 +11,10 @@ use serde::Deserialize;
 use super::workload::Workload;
 use crate::byzantine::{Behavior, predict_successor};
 use crate::oracle::derive_thresholds;
-use crate::{DiskFault, EpochChange, Fault, LinkQuality, Simulator};
+use crate::{DiskFault, Fault, LinkQuality, Simulator};
 
 const FLAP_INTERVAL_MS: u128 = 2_000;
 const FLAP_DURATION_MS: u128 = 1_300;
-/// From the seal until the nodes have the next cluster file, as measured in `replay`.
-const SEALED_DURATION: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -37,7 +35,7 @@ pub enum Scenario {
     /// The first f nodes are cut off. At the heal, so many others are killed that a quorum needs them.
     LaggingQuorum,
     KillAll,
-    /// An epoch change that keeps all members.
+    /// Nothing but an epoch change.
     Epoch,
     HalfCores,
     /// One more client rewrites `rewrite_count` prefixes.
@@ -133,7 +131,7 @@ impl Scenario {
     }
 
     pub(super) fn restarts_nodes(self) -> bool {
-        matches!(self, Self::EmptyDisks | Self::KillAll | Self::Epoch)
+        matches!(self, Self::EmptyDisks | Self::KillAll)
     }
 
     /// Returns whether the fault is in effect `elapsed` after its start. Those with a recovery
@@ -149,7 +147,6 @@ impl Scenario {
             | Self::HalfCores
             | Self::SlowLinks
             | Self::Overload => elapsed < duration,
-            Self::Epoch => elapsed < SEALED_DURATION,
             _ => true,
         }
     }
@@ -246,10 +243,7 @@ impl Scenario {
                 )
             }
             Self::KillAll => simulator.apply_fault(all_nodes, Fault::PowerLoss),
-            Self::Epoch => {
-                all_nodes.iter().for_each(|node| simulator.send_seal(node));
-                Ok(())
-            }
+            Self::Epoch => Ok(()),
             Self::Bulk => {
                 workload.start_rewrite(simulator.now);
                 Ok(())
@@ -281,12 +275,6 @@ impl Scenario {
         }
         if matches!(self, Self::SlowLinks) {
             simulator.set_region_bandwidth(workload.options.resources.region_mbit_s);
-        }
-        if matches!(self, Self::Epoch) {
-            simulator.change_epoch(EpochChange {
-                holders: simulator.get_all_processes(),
-                ..EpochChange::default()
-            })?;
         }
         simulator.clear_faults(simulator.get_all_processes())?;
         if matches!(self, Self::LaggingQuorum) {

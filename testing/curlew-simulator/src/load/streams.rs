@@ -49,14 +49,20 @@ enum Timer {
     ConnectTimeout,
 }
 
+struct Waiters {
+    request: Request,
+    received_at: Duration,
+    submissions: Vec<(StreamId, Tag)>,
+}
+
 #[derive(Default)]
 pub struct Streams {
     streams: BTreeMap<StreamId, Stream>,
     pub opened_count: u64,
     pub refusal_count: u64,
     timers: Timers<(StreamId, Timer)>,
-    /// The submissions that each node has not answered.
-    waiters: HashMap<(NodeIndex, RequestId), Vec<(StreamId, Tag)>>,
+    /// The requests that each node has not answered.
+    waiters: HashMap<(NodeIndex, RequestId), Waiters>,
     /// The `start_count` of each running node.
     start_counts: BTreeMap<NodeIndex, Option<u64>>,
     /// The message count and the requests that have reached each node in this step. It verifies them as one batch.
@@ -162,9 +168,8 @@ impl Streams {
                     request_id,
                     result,
                 } => {
-                    for (id, tag) in
-                        (self.waiters.remove(&(process, request_id))).unwrap_or_default()
-                    {
+                    let waiters = self.waiters.remove(&(process, request_id));
+                    for (id, tag) in waiters.into_iter().flat_map(|waiters| waiters.submissions) {
                         results.entry(id).or_default().push((tag, result.clone()));
                     }
                 }
@@ -182,6 +187,16 @@ impl Streams {
         for (node, message_count) in message_counts {
             simulator.schedule_task(node, Duration::ZERO, Task::SendResponses(message_count));
         }
+    }
+
+    /// Keeps the streams of `node`, which has just started in a new epoch, and submits their requests again.
+    pub fn keep_streams(&mut self, simulator: &mut Simulator, node: NodeIndex) {
+        (self.start_counts).insert(node, Some(simulator.get_process(node).start_count));
+        let waiters = (self.waiters.iter()).filter(|((other, _), _)| *other == node);
+        let mut waiters = Vec::from_iter(waiters.map(|(_, waiters)| waiters));
+        waiters.sort_by_key(|waiters| (waiters.received_at, waiters.request.get_id()));
+        let requests = waiters.iter().map(|waiters| waiters.request.clone());
+        simulator.schedule_task(node, Duration::ZERO, Task::AdmitCalls(requests.collect()));
     }
 
     fn reset_streams_of_stopped_nodes(&mut self, simulator: &mut Simulator) {
@@ -249,8 +264,13 @@ impl Streams {
                     let (message_count, calls) = self.calls.entry(node).or_default();
                     *message_count += 1;
                     for (tag, request) in requests {
-                        let waiters = self.waiters.entry((node, request.get_id())).or_default();
-                        waiters.push((id, tag));
+                        let waiters = (self.waiters.entry((node, request.get_id())))
+                            .or_insert_with(|| Waiters {
+                                request: request.clone(),
+                                received_at: simulator.now,
+                                submissions: Vec::new(),
+                            });
+                        waiters.submissions.push((id, tag));
                         calls.push(request);
                     }
                 }

@@ -140,7 +140,7 @@ impl Schedule {
     }
 
     /// Seals random processes under load and crashes, then starts some of them in the next epoch.
-    /// The quorum that stores the starting table includes every faulty node.
+    /// The quorum that holds the starting table includes every faulty node.
     fn change_epoch(&mut self) -> Result<()> {
         let (all, honest) = (
             self.simulator.get_all_processes(),
@@ -170,11 +170,10 @@ impl Schedule {
         let faulty = self.simulator.oracle.get_faulty_nodes();
         let replaced_count = self.rng.random_range(0..=honest.len());
         let change = EpochChange {
-            holders: faulty | self.choose_subset(honest, self.get_quorum() - faulty.len()),
+            holders: faulty,
             replaced_nodes: self.choose_subset(honest, replaced_count),
             collects_tombstones: self.rng.random(),
-            is_lagging: false,
-            max_updates_per_second: None,
+            ..EpochChange::default()
         };
         self.simulator.change_epoch(change)?;
         if change.collects_tombstones {

@@ -82,7 +82,23 @@ fn check_each_attack(prefix: &str) -> Result<()> {
 
 #[test]
 fn keep_latency_promise_through_epoch_change() -> Result<()> {
-    check_promise("epoch").map(drop)
+    check_promise("epoch")?;
+    check_promise("epoch --replaced-nodes 3").map(drop)
+}
+
+#[test]
+fn keep_connections_and_window_of_one_second_through_epoch_change() -> Result<()> {
+    for seed in 1..=3 {
+        let arguments = format!("epoch --rate 1000 --fault-at-s 3 --duration-s 10 --seed {seed}");
+        let report = simulate_load(&arguments)?;
+        let p99 = report
+            .find_window_p99(Duration::ZERO)
+            .context("no request")?;
+        assert!(p99 <= SECOND, "seed {seed}: p99 is {p99:?}");
+        assert_eq!(report.total.failed_count, 0);
+        assert_eq!(report.windows[1].opened_connection_count, 0);
+    }
+    Ok(())
 }
 
 #[test]
@@ -92,8 +108,7 @@ fn keep_latency_promise_through_epoch_change_at_peak() {
 
 /// The clients have a fifth of their cores too. Without the epoch change, p99 is under 300 ms.
 #[test]
-#[should_panic(expected = "P5 is violated")]
-fn keep_latency_promise_while_busy_clients_reconnect_in_new_epoch() {
+fn keep_latency_promise_through_epoch_change_with_busy_clients() {
     let arguments = format!("epoch {SCALED_PEAK} --client-cores 1.6");
     check_recovery_then_promise(&arguments, 3 + RECOVERY_S);
 }

@@ -252,8 +252,8 @@ fn check_latency_once_quorum_connects(simulator: &mut Simulator, node: NodeIndex
 }
 
 /// Node 3 misses the seal and the starting table, and enters the next epoch as node 2 fails.
-fn check_latency_with_node_that_missed_seal(is_named: bool) {
-    let (mut simulator, _) = start_cluster(Config::new(4, 1)).unwrap();
+fn check_latency_with_node_that_missed_seal(is_named: bool, seed: u64) {
+    let (mut simulator, _) = start_cluster(Config::new(4, seed)).unwrap();
     (0..3).for_each(|node| simulator.send_seal(node));
     simulator.run_for(SECOND).unwrap();
     let change = EpochChange {
@@ -270,14 +270,14 @@ fn check_latency_with_node_that_missed_seal(is_named: bool) {
 
 #[test]
 fn keep_latency_promise_when_quorum_needs_node_that_missed_seal() {
-    check_latency_with_node_that_missed_seal(true);
+    (0..8).for_each(|seed| check_latency_with_node_that_missed_seal(true, seed));
 }
 
 /// An open bug: the cluster file does not name the process of node 3, which waits for a cold start.
 #[test]
 #[should_panic(expected = "P5 is violated")]
 fn keep_latency_promise_when_quorum_needs_node_that_missed_plan() {
-    check_latency_with_node_that_missed_seal(false);
+    (0..8).for_each(|seed| check_latency_with_node_that_missed_seal(false, seed));
 }
 
 /// Restarts `nodes`, and drops their boot requests, so that they stay at the fence.

@@ -165,6 +165,7 @@ fn withhold_votes_until_holder_of_starting_table_returns() -> Result<()> {
     simulator.change_epoch(EpochChange {
         holders,
         replaced_nodes: all - holders,
+        damaged_nodes: all - holders,
         ..EpochChange::default()
     })?;
     simulator.apply_fault(all - holders, Fault::Start)?;
@@ -228,5 +229,40 @@ fn release_view_of_previous_epoch_at_first_publication() -> Result<()> {
     assert_eq!(count_previous_views(&simulator), 4);
     heal_and_converge(&mut simulator)?;
     assert_eq!(count_previous_views(&simulator), 0);
+    Ok(())
+}
+
+#[test]
+fn certify_proposals_in_flight_before_seal_and_store_no_table() -> Result<()> {
+    for seed in 0..8 {
+        let (mut simulator, proposer) = start_cluster(Config::new(7, seed))?;
+        run_load(&mut simulator, 50)?;
+        let status = simulator
+            .get_status(proposer)
+            .context("the proposer has stopped")?;
+        assert!(
+            status.pending_request_count > 0,
+            "seed {seed}: no proposal is in flight"
+        );
+        let nodes = simulator.get_all_processes();
+        nodes.iter().for_each(|node| simulator.send_seal(node));
+        simulator.run_for(SECOND)?;
+        for node in nodes.iter() {
+            let height = simulator
+                .get_published_view(node)
+                .map(|view| view.get_height());
+            assert_eq!(
+                height,
+                Some(status.signed_height),
+                "seed {seed}, node {node}"
+            );
+        }
+        simulator.change_epoch(EpochChange::default())?;
+        assert_eq!(
+            simulator.get_statistics().counts["epoch_changes_without_store"],
+            1
+        );
+        heal_and_converge(&mut simulator)?;
+    }
     Ok(())
 }

@@ -10,6 +10,8 @@ fn pass_seed_sample_and_reach_every_recovery_path() -> Result<()> {
         "catch_up_adoptions",
         "cold_starts",
         "cold_starts_with_old_disk",
+        "epoch_changes_with_store",
+        "epoch_changes_without_store",
         "evidence_records",
         "exits_on_full_disk",
         "fences_passed",

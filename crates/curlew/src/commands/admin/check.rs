@@ -111,6 +111,7 @@ fn check_plan(
             plan.epoch
         )));
     }
+    previous.check_successor(plan).map_err(build_input_error)?;
     let changes = plan.list_changes(previous.get_file());
     report.text += &format!(
         "\n{} changes from epoch {}",

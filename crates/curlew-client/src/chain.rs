@@ -23,7 +23,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 use tonic::{Request, Response, Status};
 
-use crate::client::certificates::run_computation;
+use crate::computation::run_computation;
 use crate::storage_warning::StorageWarning;
 use crate::{Error, Result};
 

@@ -2,6 +2,7 @@
 
 pub mod chain;
 mod client;
+mod computation;
 mod config;
 pub mod connection;
 mod discovery;
@@ -9,6 +10,7 @@ mod error;
 pub mod fleet;
 pub mod follower;
 mod storage_warning;
+pub mod table_sync;
 mod transfer_monitor;
 mod version_tag;
 mod writer;

@@ -6,15 +6,19 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use curlew_client::Connector;
+use curlew_client::table_sync::{download_table, fetch_verified_chunk};
 use curlew_protocol::Event;
 use curlew_rpc::proto::starting_tables_client::StartingTablesClient;
 use curlew_rpc::proto::starting_tables_server::{StartingTables, StartingTablesServer};
 use curlew_rpc::proto::{GetStartingChunkRequest, GetStartingChunkResponse};
 use curlew_rpc::transport::Channel;
-use curlew_table::{Chunk, ChunkQuery, KeyRange, Table};
+use curlew_scheduling::Backoff;
+use curlew_table::{ChunkQuery, ChunkRequest, Table};
 use curlew_types::{Hash, NodeSet, encode_borsh};
-use futures::future::select_ok;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use rand::seq::SliceRandom;
 use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
@@ -25,10 +29,9 @@ use crate::shared::Shared;
 
 /// Fits the largest chunk query.
 const MAX_QUERY_BYTES: usize = 64 << 10;
-/// Doubles once more sources have timed out than can be faulty, so a slow link still gets a chunk.
-const INITIAL_CHUNK_TIMEOUT: Duration = Duration::from_secs(5);
-const MAX_CHUNK_TIMEOUT: Duration = Duration::from_secs(60);
-/// The delay after an attempt in which no source delivered.
+/// The delay before a chunk is requested from one more source. Open requests go on, since the link may be slow.
+const HEDGE_DELAY: Backoff = Backoff::new(Duration::from_secs(5), Duration::from_secs(60));
+/// The delay after all asked sources have failed.
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Serves the starting table until this node adopts a view. The catch-up serves that view instead.
@@ -88,67 +91,70 @@ pub(crate) async fn fetch_starting_table(shared: Arc<Shared>, connector: Connect
     let sources = (peers.into_iter().cycle())
         .take_while(|_| shared.get_status().protocol.height < cluster.get_starting_height())
         .map(|peer| connector.connect_node(peer).ok());
-    let options = FetchOptions {
-        root: cluster.get_file().starting_root,
-        max_faulty_count: cluster.get_max_faulty_count(),
-        chunk_timeout: INITIAL_CHUNK_TIMEOUT,
-    };
     let table = shared.get_status().protocol.table.clone();
-    if let Some(table) = fetch_table(table, options, sources, request_chunk).await {
+    if let Some(table) = fetch_table(
+        table,
+        cluster.get_file().starting_root,
+        HEDGE_DELAY,
+        sources,
+        request_chunk,
+    )
+    .await
+    {
         shared.inbox.push_event(Event::StartingTable(table));
     }
 }
 
-struct FetchOptions {
-    root: Hash,
-    max_faulty_count: usize,
-    chunk_timeout: Duration,
-}
-
 /// Each chunk is requested from the source that delivered the previous one and from the next of
 /// `sources`, so a slow or silent source is replaced by the first that is faster.
-async fn fetch_table<S: Clone, F: Future<Output = Option<Chunk>>>(
-    mut table: Table,
-    mut options: FetchOptions,
+async fn fetch_table<S: Clone, F: Future<Output = Result<Bytes, Status>>>(
+    table: Table,
+    root: Hash,
+    hedge_delay: Backoff,
     sources: impl Iterator<Item = Option<S>>,
-    request_chunk: impl Fn(S, ChunkQuery) -> F,
+    request_chunk: impl Fn(S, Bytes) -> F,
 ) -> Option<Table> {
-    let (mut range, mut fastest, mut timeout_count) = (KeyRange::FULL, None, 0);
-    for source in sources {
-        let fetch_chunk = |source: Option<S>| async {
-            let source = source.ok_or(())?;
-            let query = table.build_chunk_query(range, rand::random());
-            let chunk = request_chunk(source.clone(), query.clone())
-                .await
-                .ok_or(())?;
-            let chunk = table.verify_chunk(&query, &chunk, &options.root);
-            chunk.map(|chunk| (source, chunk)).map_err(drop)
-        };
-        let fetches = [fastest.take(), source].map(|source| Box::pin(fetch_chunk(source)));
-        let first = async { select_ok(fetches).await.map(|(first, _)| first) };
-        match timeout(options.chunk_timeout, first).await {
-            Ok(Ok((source, chunk))) => {
-                (table, fastest, timeout_count) = (table.join_delta(&chunk.delta), Some(source), 0);
-                match chunk.remainder {
-                    Some(remainder) => range = remainder,
-                    None => return Some(table),
+    let (sources, fastest) = (
+        parking_lot::Mutex::new(sources),
+        parking_lot::Mutex::new(None),
+    );
+    let ask_source = |source: Option<S>, request| async {
+        let source = source?;
+        let call = |query| request_chunk(source.clone(), query);
+        Some((
+            fetch_verified_chunk(request, root, call).await.ok()?,
+            source,
+        ))
+    };
+    let fetch_chunk = |request: ChunkRequest| async {
+        let (request, mut delay) = (request, hedge_delay);
+        let mut calls =
+            FuturesUnordered::from_iter([ask_source(fastest.lock().clone(), request.clone())]);
+        loop {
+            calls.push(ask_source(
+                sources.lock().next().ok_or(())?,
+                request.clone(),
+            ));
+            let mut chunks = calls.by_ref().filter_map(std::future::ready);
+            match timeout(delay.get_delay(), chunks.next()).await {
+                Ok(Some((chunk, source))) => {
+                    *fastest.lock() = Some(source);
+                    return Ok::<_, ()>(chunk);
                 }
+                Ok(None) => sleep(RETRY_INTERVAL).await,
+                Err(_) => _ = delay.record_failure(),
             }
-            Ok(Err(())) => sleep(RETRY_INTERVAL).await,
-            Err(_) if timeout_count < options.max_faulty_count => timeout_count += 1,
-            Err(_) => options.chunk_timeout = MAX_CHUNK_TIMEOUT.min(options.chunk_timeout * 2),
         }
-    }
-    None
+    };
+    download_table(table, fetch_chunk).await.ok()
 }
 
-async fn request_chunk(source: Channel, query: ChunkQuery) -> Option<Chunk> {
-    let request = GetStartingChunkRequest {
-        query: encode_borsh(&query).into(),
-    };
+async fn request_chunk(source: Channel, query: Bytes) -> Result<Bytes, Status> {
     let mut client = StartingTablesClient::new(source);
-    let response = client.get_starting_chunk(request).await.ok()?;
-    borsh::from_slice(&response.get_ref().chunk).ok()
+    let response = client
+        .get_starting_chunk(GetStartingChunkRequest { query })
+        .await?;
+    Ok(response.into_inner().chunk)
 }
 
 #[cfg(test)]
@@ -158,7 +164,7 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn fetch_from_source_that_is_slower_than_initial_timeout() {
+    async fn fetch_from_source_that_is_slower_than_hedge_delay() {
         let [expected, forged] = [1, 2].map(|version| {
             let entry = Entry {
                 epoch: 1,
@@ -168,23 +174,22 @@ mod tests {
             };
             Table::from_iter([Record::Route("192.0.2.0/24".parse().unwrap(), entry)])
         });
-        let options = FetchOptions {
-            root: expected.get_root(),
-            max_faulty_count: 1,
-            chunk_timeout: Duration::from_millis(10),
-        };
-        let sources = [Some((&forged, 0)), Some((&expected, 200))].repeat(20);
-        let request_chunk = |(table, delay_ms): (&Table, u64), query| {
-            let chunk = table.build_chunk(&query);
+        // The others forge their chunk or stay silent, and the honest source is asked only once.
+        let faulty = [Some((&forged, 0)), None, Some((&expected, 1_000_000))];
+        let sources = (faulty.into_iter().chain([Some((&expected, 200))])).chain(faulty.repeat(20));
+        let request_chunk = |(table, delay_ms): (&Table, u64), query: Bytes| {
+            let chunk = table.build_chunk(&borsh::from_slice(&query).unwrap());
             async move {
                 sleep(Duration::from_millis(delay_ms)).await;
-                Some(chunk)
+                Ok(encode_borsh(&chunk).into())
             }
         };
+        let hedge_delay = Backoff::new(Duration::from_millis(10), Duration::MAX);
         let table = fetch_table(
             Table::default(),
-            options,
-            sources.into_iter(),
+            expected.get_root(),
+            hedge_delay,
+            sources,
             request_chunk,
         );
         assert_eq!(table.await.unwrap().get_root(), expected.get_root());

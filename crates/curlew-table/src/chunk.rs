@@ -97,6 +97,8 @@ impl Chunk {
 pub struct VerifiedChunk {
     pub delta: Delta,
     pub remainder: Option<KeyRange>,
+    /// The server's records in the covered keys, including those that the reader has.
+    pub record_count: usize,
 }
 
 fn read_bounded_list<R: io::Read, T: BorshDeserialize, const MAX_LENGTH: usize>(
@@ -242,9 +244,11 @@ impl Table {
             });
         let records: Vec<_> = merge_records(matched_records, delta.iter_encoded()).collect();
         check_range(&proof, range, &records)?;
+        let record_count = records.len();
         Ok(VerifiedChunk {
             delta,
             remainder: chunk.get_remainder(query),
+            record_count,
         })
     }
 }

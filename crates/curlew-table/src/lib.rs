@@ -28,6 +28,7 @@ mod proof;
 mod record;
 mod route;
 mod streamed_root;
+mod sync;
 mod table;
 mod version;
 
@@ -50,4 +51,5 @@ pub use record::{
     NodeKey, OriginId, Record, RecordKey, Tick, Update,
 };
 pub use route::{MAX_NEXT_HOP_COUNT, Route};
+pub use sync::{ChunkRequest, RANGE_CHUNK_COUNT, TableSync};
 pub use table::{MAX_KEY_RANGE_COUNT, Table};

@@ -5,15 +5,17 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use curlew_client::Connector;
+use curlew_client::table_sync::{download_table, fetch_verified_chunk};
 use curlew_rpc::proto::cluster_files_client::ClusterFilesClient;
 use curlew_rpc::proto::epochs_client::EpochsClient;
 use curlew_rpc::proto::{self, COORDINATOR_TOKEN_KEY, MAX_RESPONSE_BYTES};
 use curlew_rpc::transport::Channel;
-use curlew_table::{KeyRange, Table};
+use curlew_table::{ChunkRequest, Table};
 use curlew_types::{
     AdministratorKey, Certificate, Cluster, CoordinatorToken, Decided, Height, NodeIndex, NodeInfo,
     NodeKey, WireRequest, decode_optional_certificate, encode_borsh, verify_pending_requests,
 };
+use futures::TryFutureExt;
 use futures::future::select_ok;
 use tonic::metadata::BinaryMetadataValue;
 use tonic::service::Interceptor;
@@ -175,23 +177,21 @@ impl Host {
             certificate.get_header().root
         });
         // A table from before a tombstone collection may hold withdrawn routes.
-        let mut table = held
+        let table = held
             .filter(|held| held.get_height().epoch >= file.get_minimum_table_epoch())
             .map_or_else(Table::default, |held| held.get_table().clone());
-        let mut remainder = Some(KeyRange::FULL);
-        while let Some(range) = remainder {
-            let chunk = retry_call(timeout, || async {
-                let query = table.build_chunk_query(range, rand::random());
-                let request = proto::GetStartingChunkRequest {
-                    query: encode_borsh(&query).into(),
-                };
-                let response = self.client.clone().get_pinned_chunk(request).await?;
-                let chunk = borsh::from_slice(&response.get_ref().chunk)?;
-                Ok(table.verify_chunk(&query, &chunk, &root)?)
+        let call = |query| async {
+            let request = proto::GetStartingChunkRequest { query };
+            Ok((self.client.clone().get_pinned_chunk(request).await?)
+                .into_inner()
+                .chunk)
+        };
+        let fetch_chunk = |request: ChunkRequest| {
+            retry_call(timeout, move || {
+                fetch_verified_chunk(request.clone(), root, call).err_into()
             })
-            .await?;
-            (table, remainder) = (table.join_delta(&chunk.delta), chunk.remainder);
-        }
+        };
+        let table = download_table(table, fetch_chunk).await?;
         Ok(Decided::new(pinned.certificate.clone(), table, cluster)?)
     }
 }

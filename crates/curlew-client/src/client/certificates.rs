@@ -2,14 +2,14 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::thread::available_parallelism;
 
 use curlew_types::{Certificate, Cluster, Header, WireCertificate, verify_certificate};
 use parking_lot::Mutex;
-use tokio::sync::{OnceCell, Semaphore};
+use tokio::sync::OnceCell;
 
 use super::failure::{FailureKind, NodeFailure};
 use crate::chain::get_oldest_file;
+use crate::computation::run_computation;
 
 /// Most headers that the cache holds: about 5 s of views at a 20 ms tick.
 const MAX_CACHED_HEADER_COUNT: usize = 256;
@@ -56,31 +56,4 @@ impl CertificateCache {
         entries.push_front((header, Arc::default()));
         Arc::clone(&entries[0].1)
     }
-}
-
-/// Runs `compute` on a blocking thread. At most one computation per core runs at a time.
-pub async fn run_computation<T: Send + 'static>(compute: impl FnOnce() -> T + Send + 'static) -> T {
-    let permit = get_core_permits().acquire_owned().await;
-    let task = tokio::task::spawn_blocking(move || {
-        let _permit = permit;
-        compute()
-    });
-    match task.await.map_err(|error| error.try_into_panic()) {
-        Ok(value) => value,
-        Err(Ok(panic)) => std::panic::resume_unwind(panic),
-        // The runtime is shutting down, and drops this task next.
-        Err(Err(_)) => std::future::pending().await,
-    }
-}
-
-/// A forked process gets its own permits, since its parent's tasks would never return theirs.
-fn get_core_permits() -> Arc<Semaphore> {
-    static PERMITS: Mutex<Option<(u32, Arc<Semaphore>)>> = Mutex::new(None);
-    let (mut permits, process_id) = (PERMITS.lock(), std::process::id());
-    permits.take_if(|(owner_id, _)| *owner_id != process_id);
-    let (_, semaphore) = permits.get_or_insert_with(|| {
-        let core_count = available_parallelism().map_or(1, usize::from);
-        (process_id, Arc::new(Semaphore::new(core_count)))
-    });
-    Arc::clone(semaphore)
 }

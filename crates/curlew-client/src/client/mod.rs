@@ -22,8 +22,8 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use crate::computation::run_computation;
 use bytes::Bytes;
-use certificates::run_computation;
 use curlew_rpc::proto::monitor_client::MonitorClient;
 use curlew_rpc::proto::{GetStatusRequest, NodeStatus};
 use curlew_table::{Entry, Prefix, Proof, Route, Update};

@@ -29,7 +29,6 @@ const SEARCH_BACKOFF: Backoff = Backoff::new(Duration::from_millis(100), Duratio
 
 pub(super) struct Driver<R: Replica> {
     context: Context,
-    sources: Arc<Sources>,
     /// The sources that searches have asked since the last successful one.
     asked_sources: HashSet<Source>,
     replica: R,
@@ -45,7 +44,6 @@ pub(super) struct Driver<R: Replica> {
 impl<R: Replica> Driver<R> {
     pub fn new(context: Context, replica: R, outputs: mpsc::Sender<Result<R::Output>>) -> Self {
         Self {
-            sources: Sources::new(&context),
             asked_sources: HashSet::new(),
             context,
             replica,
@@ -71,7 +69,8 @@ impl<R: Replica> Driver<R> {
                 .max(self.context.config.minimum_height);
             let search_result = {
                 let _permit = self.context.config.search_permits.acquire().await;
-                self.sources
+                self.context
+                    .sources
                     .find_candidate(sources, minimum_height, Duration::MAX)
                     .await
             };
@@ -98,7 +97,9 @@ impl<R: Replica> Driver<R> {
     fn enter_newest_epoch(&mut self) {
         let config = &mut self.context.config;
         (config.connector, config.first_node) = (config.connector.to_newest_epoch(), None);
-        (self.sources, self.backoff) = (Sources::new(&self.context), SEARCH_BACKOFF);
+        let rank_hasher = self.context.sources.rank_hasher.clone();
+        self.context.sources = Sources::new(config, &self.context.status, rank_hasher);
+        self.backoff = SEARCH_BACKOFF;
         self.asked_sources.clear();
     }
 
@@ -123,7 +124,7 @@ impl<R: Replica> Driver<R> {
 
     fn create_monitor(&self, source: &Source) -> Monitor {
         Monitor::new(
-            Arc::clone(&self.sources),
+            Arc::clone(&self.context.sources),
             source.clone(),
             self.replica.get_height(),
             self.grace_period.get_delay(),
@@ -149,7 +150,7 @@ impl<R: Replica> Driver<R> {
 
     /// Consecutive failed searches ask every source in turn, whatever its penalty.
     fn select_search_sources(&mut self) -> Vec<Source> {
-        let mut sources = self.sources.list_sources();
+        let mut sources = self.context.sources.list_sources();
         if (sources.iter()).all(|source| self.asked_sources.contains(source)) {
             self.asked_sources.clear();
         }
@@ -167,8 +168,8 @@ impl<R: Replica> Driver<R> {
             let replacement = match self.follow_source(&mut source, candidate).await {
                 Ok(replacement) => replacement,
                 Err(failure) => {
-                    let was_penalized = self.sources.get_penalty_end(&source).is_some();
-                    self.sources.record_failure(&source, failure.kind);
+                    let was_penalized = self.context.sources.get_penalty_end(&source).is_some();
+                    self.context.sources.record_failure(&source, failure.kind);
                     let is_invalid = failure.kind == FailureKind::InvalidResponse;
                     self.context
                         .status
@@ -178,7 +179,7 @@ impl<R: Replica> Driver<R> {
             };
             candidate = replacement.candidate;
             if replacement.is_current_behind {
-                self.sources.record_lag(&source);
+                self.context.sources.record_lag(&source);
                 self.grace_period.record_failure();
                 self.record_error(format!(
                     "{source} did not deliver height {}, which {} has",

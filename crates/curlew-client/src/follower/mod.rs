@@ -3,6 +3,8 @@
 //! A background task subscribes to one source, verifies what it sends, and moves to another source
 //! if it fails, sends invalid data or falls behind (`docs/protocol.md` section 8).
 
+mod batch;
+mod chunk_fetcher;
 mod driver;
 mod freshness;
 mod monitor;
@@ -32,8 +34,8 @@ pub use self::freshness::Freshness;
 pub use self::netlink::split_messages;
 use self::replica::{CertificateReplica, Replica, TableReplica};
 pub use self::source_addresses::{SourceAddresses, list_covering_prefixes, watch_source_addresses};
-use self::sources::PROBE_TIMEOUT;
 pub use self::sources::Source;
+use self::sources::{PROBE_TIMEOUT, Sources};
 pub use self::subscription::{Subscription, UnverifiedUpdate};
 use crate::client::failure::{FailureKind, NodeFailure};
 use crate::{Connector, Error, Result};
@@ -206,10 +208,10 @@ impl<T: Send + 'static> Follower<T> {
         let (channel_sender, channel) = watch::channel(None);
         let driver = Driver::new(
             Context {
+                sources: Sources::new(&config, &status_sender, RandomState::new()),
                 config,
                 status: status_sender,
                 channel: channel_sender,
-                rank_hasher: RandomState::new(),
             },
             replica,
             output_sender,
@@ -235,8 +237,7 @@ struct Context {
     config: FollowerConfig,
     status: watch::Sender<FollowerStatus>,
     channel: watch::Sender<Option<Channel>>,
-    /// Seeds the order in which this follower prefers the sources of a tier.
-    rank_hasher: RandomState,
+    sources: Arc<Sources>,
 }
 
 /// Spreads the timers of many followers.

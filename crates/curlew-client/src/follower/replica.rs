@@ -1,17 +1,18 @@
 //! Turns unverified updates into verified views, or only into verified certificates.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use curlew_rpc::proto::MAX_DELTA_RECORD_COUNT;
 use curlew_table::{Delta, Table};
-use curlew_types::{Adoption, Certificate, Change, Height, View, WireCertificate};
-use futures::FutureExt;
+use curlew_types::{Adoption, Certificate, Change, Height, View};
 
 use super::Context;
-use super::subscription::{MAX_UNVERIFIED_BYTES, Subscription, UnverifiedUpdate};
+use super::batch::Batch;
+use super::subscription::{Subscription, UnverifiedUpdate};
 use super::transfer::Transfer;
-use crate::client::certificates::run_computation;
 use crate::client::failure::{FailureKind, NodeFailure};
+use crate::computation::run_computation;
 
 /// Most memory in the records of one delta: about a million IPv4 routes.
 const MAX_DECODED_DELTA_BYTES: usize = 32 << 20;
@@ -135,7 +136,7 @@ impl Replica for TableReplica {
         let needs_collection = view.is_some_and(is_before_collection);
         let mut table = view.map(View::get_table).cloned().unwrap_or_default();
         let base = view.map(View::get_height);
-        if is_transfer {
+        if let Some(offer) = batch.transfer {
             let transfer = match &mut self.transfer {
                 Some(transfer) => transfer,
                 absent => {
@@ -154,7 +155,7 @@ impl Replica for TableReplica {
                 }
             };
             table = transfer
-                .fetch_table(&mut batch, subscription, context)
+                .fetch_table(offer, &mut batch, subscription, context)
                 .await?;
         }
         let base = base.filter(|_| !is_transfer);
@@ -194,100 +195,20 @@ impl Replica for TableReplica {
     }
 }
 
-fn join_deltas(mut table: Table, deltas: &[Vec<u8>]) -> curlew_table::Result<Table> {
-    let mut remaining_bytes = MAX_DECODED_BATCH_BYTES;
-    for bytes in deltas {
+/// One join of the merged deltas copies and hashes each changed node only once.
+fn join_deltas(table: Table, encoded_deltas: &[Vec<u8>]) -> curlew_table::Result<Table> {
+    let (mut remaining_bytes, mut deltas) = (MAX_DECODED_BATCH_BYTES, VecDeque::new());
+    for bytes in encoded_deltas {
         let max_bytes = remaining_bytes.min(MAX_DECODED_DELTA_BYTES);
         let delta = Delta::decode_within(bytes, MAX_DELTA_RECORD_COUNT, max_bytes)?;
         remaining_bytes -= delta.get_memory_bytes();
-        table = table.join_delta(&delta);
+        deltas.push_back(delta);
+    }
+    while let Some(first) = deltas.pop_front() {
+        match deltas.pop_front() {
+            Some(second) => deltas.push_back(first.merge(&second)),
+            None => return Ok(table.join_delta(&first)),
+        }
     }
     Ok(table)
-}
-
-/// Consecutive updates. Only the last certificate is verified, since its root covers every delta.
-pub(super) struct Batch {
-    certificate: WireCertificate,
-    deltas: Vec<Vec<u8>>,
-    byte_count: usize,
-    /// A transfer that must be fetched before `deltas` apply.
-    pub transfer: Option<TransferOffer>,
-}
-
-#[derive(Clone, Copy)]
-pub(super) struct TransferOffer {
-    pub id: u64,
-    /// The epoch of the update that started the transfer.
-    pub epoch: u64,
-    /// The server's open transfers. 0 if it offers no snapshot.
-    pub transfer_count: u32,
-}
-
-impl Batch {
-    /// Takes `first` and the updates that have already arrived after it.
-    fn collect_updates(
-        first: UnverifiedUpdate,
-        subscription: &mut Subscription,
-        context: &Context,
-    ) -> Result<Self, NodeFailure> {
-        let mut batch = Self {
-            certificate: first.certificate.clone(),
-            deltas: Vec::new(),
-            byte_count: 0,
-            transfer: None,
-        };
-        batch.add_update(first, context)?;
-        while let Some(result) = subscription.receive_or_fail().now_or_never() {
-            batch.add_update(result?, context)?;
-        }
-        Ok(batch)
-    }
-
-    /// Not verified yet.
-    pub fn get_height(&self) -> Height {
-        self.certificate.header.height
-    }
-
-    pub fn add_update(
-        &mut self,
-        update: UnverifiedUpdate,
-        context: &Context,
-    ) -> Result<(), NodeFailure> {
-        context
-            .status
-            .send_modify(|status| status.delta_bytes += update.byte_count as u64);
-        self.byte_count += update.byte_count;
-        if self.byte_count > MAX_UNVERIFIED_BYTES {
-            return Err(NodeFailure::new(
-                FailureKind::Unavailable,
-                format!("unverified updates exceed {MAX_UNVERIFIED_BYTES} bytes"),
-            ));
-        }
-        self.certificate = update.certificate;
-        let epoch = self.get_height().epoch;
-        if let Some(id) = update.transfer_id {
-            let transfer_count = update.transfer_count;
-            self.transfer = Some(TransferOffer {
-                id,
-                epoch,
-                transfer_count,
-            });
-            self.deltas.clear();
-        } else if !update.delta.is_empty() {
-            self.deltas.push(update.delta);
-        }
-        self.transfer
-            .map_or(Ok(()), |offer| offer.check_epoch(epoch))
-    }
-}
-
-impl TransferOffer {
-    /// A later epoch's file decides whether the chunks so far are still valid, so a transfer ends there.
-    pub fn check_epoch(&self, epoch: u64) -> Result<(), NodeFailure> {
-        if epoch > self.epoch {
-            let message = format!("it has entered epoch {epoch} during the transfer");
-            return Err(NodeFailure::new(FailureKind::Unavailable, message));
-        }
-        Ok(())
-    }
 }

@@ -1,5 +1,6 @@
 //! One `GetSnapshot` call, with its messages assembled into chunks. Nothing here is verified.
 
+use bytes::Bytes;
 use curlew_rpc::proto::views_client::ViewsClient;
 use curlew_rpc::proto::{GetSnapshotRequest, SnapshotPart};
 use curlew_rpc::transport::Channel;
@@ -17,9 +18,25 @@ pub(super) struct UnverifiedChunk {
     pub byte_count: usize,
 }
 
+impl UnverifiedChunk {
+    pub fn decode(
+        certificate: &[u8],
+        query: ChunkQuery,
+        chunk: &[u8],
+    ) -> Result<Self, NodeFailure> {
+        Ok(Self {
+            certificate: borsh::from_slice(certificate)
+                .map_err(NodeFailure::from_invalid_response)?,
+            query,
+            chunk: borsh::from_slice(chunk).map_err(NodeFailure::from_invalid_response)?,
+            byte_count: chunk.len(),
+        })
+    }
+}
+
 pub(super) struct SnapshotStream {
     parts: Streaming<SnapshotPart>,
-    certificate: Option<WireCertificate>,
+    certificate: Option<Bytes>,
     /// The keys after the end that the last chunk has claimed.
     remainder: Option<KeyRange>,
 }
@@ -46,27 +63,19 @@ impl SnapshotStream {
             let part = self.parts.message().await?.ok_or_else(|| {
                 NodeFailure::from_invalid_response(format!("the snapshot lacks the keys {range:?}"))
             })?;
-            if self.certificate.is_none() {
-                let certificate = borsh::from_slice(&part.certificate);
-                self.certificate = Some(certificate.map_err(NodeFailure::from_invalid_response)?);
-            }
+            let certificate = self.certificate.get_or_insert(part.certificate);
             bytes.extend_from_slice(&part.chunk_part);
             if bytes.len() > MAX_CHUNK_BYTES {
                 let message = format!("a chunk has more than {MAX_CHUNK_BYTES} bytes");
                 return Err(NodeFailure::from_invalid_response(message));
             }
-            if let (true, Some(certificate)) = (part.is_chunk_end, &self.certificate) {
-                break certificate.clone();
+            if part.is_chunk_end {
+                break certificate;
             }
         };
-        let chunk: Chunk = borsh::from_slice(&bytes).map_err(NodeFailure::from_invalid_response)?;
         let query = Table::default().build_chunk_query(range, 0);
-        self.remainder = chunk.get_remainder(&query);
-        Ok(Some(UnverifiedChunk {
-            certificate,
-            query,
-            chunk,
-            byte_count: bytes.len(),
-        }))
+        let unverified = UnverifiedChunk::decode(certificate, query, &bytes)?;
+        self.remainder = unverified.chunk.get_remainder(&unverified.query);
+        Ok(Some(unverified))
     }
 }

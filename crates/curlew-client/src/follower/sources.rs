@@ -18,7 +18,7 @@ use rand::seq::SliceRandom;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
 
-use super::{Context, FollowerConfig, FollowerStatus};
+use super::{FollowerConfig, FollowerStatus};
 use crate::client::failure::{FailureKind, NodeFailure};
 use crate::{Error, Result, get_unix_time_us};
 
@@ -66,18 +66,23 @@ pub(super) struct Sources {
     penalties: Mutex<HashMap<Source, Instant>>,
     /// The end of the hold-down of each source that fell behind, and the length of its next one.
     hold_downs: Mutex<HashMap<Source, (Instant, Backoff)>>,
-    rank_hasher: RandomState,
+    /// Seeds the order in which this follower prefers the sources of a tier.
+    pub rank_hasher: RandomState,
 }
 
 impl Sources {
-    pub fn new(context: &Context) -> Arc<Self> {
-        (context.status).send_modify(|status| status.unreachable_sources.clear());
+    pub fn new(
+        config: &FollowerConfig,
+        status: &watch::Sender<FollowerStatus>,
+        rank_hasher: RandomState,
+    ) -> Arc<Self> {
+        status.send_modify(|status| status.unreachable_sources.clear());
         Arc::new(Self {
-            config: context.config.clone(),
-            status: context.status.clone(),
+            config: config.clone(),
+            status: status.clone(),
             penalties: Mutex::default(),
             hold_downs: Mutex::default(),
-            rank_hasher: context.rank_hasher.clone(),
+            rank_hasher,
         })
     }
 

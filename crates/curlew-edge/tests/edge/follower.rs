@@ -241,6 +241,20 @@ async fn leave_source_that_sends_chunks_slowly() {
     server.publisher.publish(adoption.clone());
     follow_to_view(&mut follower, &adoption.view).await;
     assert!(server.publisher.get_metrics().sent_chunk_bytes.get() > 0);
+    assert!(get_status(&follower).transfer_count > 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keep_slow_source_while_no_other_is_faster() {
+    let mut fixture = Fixture::new();
+    let view = fixture.publish_view(&[], generate_routes(1, 0..20_000));
+    let _servers = [0, 1].map(|node| {
+        let (listener, tls_config) = fixture.listen_as_node(node);
+        serve_faulty_view(listener, tls_config, &view, Fault::SlowTransfer(4))
+    });
+    let mut follower = fixture.start_follower(None);
+    follow_to_view(&mut follower, &view).await;
+    assert_eq!(get_status(&follower).transfer_count, 1);
 }
 
 #[tokio::test(flavor = "multi_thread")]

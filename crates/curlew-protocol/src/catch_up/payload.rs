@@ -1,7 +1,8 @@
 //! Building and verifying the payloads of answers. These functions run inside jobs.
 
 use curlew_table::{
-    Chunk, ChunkQuery, Delta, KeyRange, MAX_CHUNK_RECORD_COUNT, Table, VerifiedChunk,
+    Chunk, ChunkQuery, Delta, KeyRange, MAX_CHUNK_RECORD_COUNT, RANGE_CHUNK_COUNT, Table,
+    VerifiedChunk,
 };
 use curlew_types::{
     Adoption, Certificate, Change, Cluster, Height, View, encode_borsh, merge_changes,
@@ -18,8 +19,6 @@ pub(super) const MAX_DELTA_RECORD_COUNT: usize = 400_000;
 const MAX_DECODED_DELTA_BYTES: usize = 24 << 20;
 /// Entries per range of a plan. Each range costs a proof even where nothing differs.
 const RANGE_ENTRY_COUNT: usize = RANGE_CHUNK_COUNT * MAX_CHUNK_RECORD_COUNT * 9 / 10;
-/// The chunks that cover a range of a plan if all its entries differ. They are fetched in sequence.
-pub(super) const RANGE_CHUNK_COUNT: usize = 4;
 const MAX_RANGE_COUNT: usize = 1024;
 
 #[derive(Debug, thiserror::Error)]

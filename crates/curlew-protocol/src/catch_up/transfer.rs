@@ -5,17 +5,18 @@
 //! chunks and with the changes from the start height to a height above every chunk's, is the table
 //! at that height. If those changes are lost, another pass fetches what differs by then.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use curlew_scheduling::TokenBucket;
-use curlew_table::{Delta, KeyRange, Table, VerifiedChunk};
+use curlew_table::{
+    ChunkRequest, Delta, KeyRange, RANGE_CHUNK_COUNT, Table, TableSync, VerifiedChunk,
+};
 use curlew_types::{Adoption, Certificate, Height, NodeIndex, NodeSet, SavedChunks};
 
 use super::fetch::Fetch;
 use super::job::Finished;
 use super::message::get_next_height;
-use super::payload::{PayloadError, RANGE_CHUNK_COUNT, build_adoption};
+use super::payload::{PayloadError, build_adoption};
 use super::request_queue::create_bucket;
 use super::side_delta::SideDelta;
 use super::step::{Origin, Step};
@@ -26,12 +27,9 @@ const BYTES_PER_SECOND: usize = 8 << 20;
 /// A chunk from another region is charged this many times. Such chunks mean that a whole region is
 /// rebuilding its tables, so they are spread over about 7 s for 2 million prefixes.
 const WIDE_AREA_COST_FACTOR: usize = 4;
-/// Bounds of the number of chunks that are in flight, under verification or not yet joined.
-const MIN_WINDOW: usize = 2;
-const MAX_WINDOW: usize = 16;
+/// The chunks that are in flight, under verification or not yet joined.
 const INITIAL_WINDOW: usize = 4;
-/// A slower chunk shrinks the window by one, and a faster chunk grows it.
-const TARGET_LATENCY: Duration = Duration::from_millis(750);
+const MAX_WINDOW: usize = 16;
 
 /// A transfer without progress for this long is stalled.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -68,18 +66,9 @@ pub(super) fn verify_answer(
     });
 }
 
-/// The part of a plan's range that remains after `chunk_count` chunks.
-struct Remainder {
-    range: KeyRange,
-    chunk_count: usize,
-}
-
 struct Pass {
-    /// Builds every query of the pass, so that readers with equal tables send equal queries.
-    base: Table,
-    range_count: usize,
-    waiting_ranges: VecDeque<Remainder>,
-    fetches: Vec<(Remainder, Fetch)>,
+    sync: TableSync,
+    fetches: Vec<(ChunkRequest, Fetch)>,
     /// Equal for readers that share a plan, and unknown before the plan's view was certified.
     salt: u64,
     plan_origin: Origin,
@@ -103,7 +92,6 @@ pub(super) struct Transfer {
     table_job_id: Option<u64>,
     /// A plan with more chunks in one range serializes the pass, and is replaced. Doubles each time.
     max_range_chunk_count: usize,
-    window: usize,
     budget: TokenBucket,
     progressed_at: Duration,
 }
@@ -122,7 +110,6 @@ impl Transfer {
             highest,
             table_job_id: None,
             max_range_chunk_count: 2 * RANGE_CHUNK_COUNT,
-            window: INITIAL_WINDOW,
             budget: create_bucket(BYTES_PER_SECOND),
             progressed_at: context.now,
         }
@@ -156,22 +143,10 @@ impl Transfer {
     }
 
     pub fn get_fraction(&self) -> f64 {
-        let Phase::Reading(pass) = &self.phase else {
-            return 0.0;
-        };
-        let remainders = pass
-            .fetches
-            .iter()
-            .map(|(remainder, _)| remainder)
-            .chain(&pass.waiting_ranges);
-        let missing_count: usize = remainders
-            .map(|remainder| {
-                RANGE_CHUNK_COUNT
-                    .saturating_sub(remainder.chunk_count)
-                    .max(1)
-            })
-            .sum();
-        1.0 - missing_count as f64 / (pass.range_count * RANGE_CHUNK_COUNT) as f64
+        match &self.phase {
+            Phase::Planning(_) => 0.0,
+            Phase::Reading(pass) => pass.sync.get_fraction(),
+        }
     }
 
     /// Starts another pass if the side delta is lost or the plan is unbalanced.
@@ -207,22 +182,18 @@ impl Transfer {
             (Phase::Planning(fetch), _) => return fetch.poll(step),
             (Phase::Reading(_), None) => return,
         };
-        while pass.fetches.len() + self.unjoined.len() < self.window
-            && (self.budget.try_take(0, step.context.now) || step.context.is_urgent)
-            && let Some(remainder) = pass.waiting_ranges.pop_front()
+        while (self.budget.try_take(0, step.context.now) || step.context.is_urgent)
+            && let Some(request) = pass.sync.poll_request(self.unjoined.len())
         {
-            let (min_height, query) = (
-                pass.side_delta.get_start_height(),
-                pass.base.build_chunk_query(remainder.range, pass.salt),
-            );
-            pass.fetches
-                .push((remainder, Fetch::new(Query::Chunk { min_height, query })));
+            let min_height = pass.side_delta.get_start_height();
+            let query = request.base.build_chunk_query(request.range, pass.salt);
+            (pass.fetches).push((request, Fetch::new(Query::Chunk { min_height, query })));
         }
         pass.fetches
             .iter_mut()
             .for_each(|(_, fetch)| fetch.poll(step));
 
-        let has_all_chunks = pass.waiting_ranges.is_empty() && pass.fetches.is_empty();
+        let has_all_chunks = pass.sync.is_complete();
         if has_all_chunks && self.table_job_id.is_none() {
             // Without updates during the pass no delta is needed, and after a cold start none exists.
             let completion = if self.table.get_root() == highest.get_header().root {
@@ -292,7 +263,7 @@ impl Transfer {
             }
             Phase::Reading(pass) => {
                 pass.side_delta.handle_reply(step, from, id, reply);
-                for (_, fetch) in &mut pass.fetches {
+                for (request, fetch) in &mut pass.fetches {
                     if let Some(answer) = fetch.handle_reply(step, from, id, reply)
                         && let Query::Chunk { query, .. } = &fetch.query
                     {
@@ -306,7 +277,7 @@ impl Transfer {
                             self.budget
                                 .take_tokens(factor * answer.payload.len(), step.context.now);
                         }
-                        let (base, query) = (pass.base.clone(), query.clone());
+                        let (base, query) = (request.base.clone(), query.clone());
                         verify_answer(
                             step,
                             id,
@@ -345,15 +316,7 @@ impl Transfer {
                 };
                 self.note_certificate(&certificate);
                 self.phase = Phase::Reading(Box::new(Pass {
-                    base: self.table.clone(),
-                    range_count: ranges.len(),
-                    waiting_ranges: ranges
-                        .into_iter()
-                        .map(|range| Remainder {
-                            range,
-                            chunk_count: 0,
-                        })
-                        .collect(),
+                    sync: TableSync::new(&self.table, &ranges, INITIAL_WINDOW, MAX_WINDOW),
                     fetches: Vec::new(),
                     salt: u64::from_le_bytes(std::array::from_fn(|index| {
                         certificate.as_wire().signature.0[8 + index]
@@ -368,20 +331,10 @@ impl Transfer {
                 else {
                     return;
                 };
-                let (previous, fetch) = pass.fetches.remove(index);
-                let is_slow = fetch.latency > TARGET_LATENCY;
-                self.window = if is_slow {
-                    self.window - 1
-                } else {
-                    self.window + 1
-                }
-                .clamp(MIN_WINDOW, MAX_WINDOW);
-                if let Some(range) = chunk.remainder {
-                    let chunk_count = previous.chunk_count + 1;
-                    pass.is_unbalanced |= chunk_count >= self.max_range_chunk_count;
-                    pass.waiting_ranges
-                        .push_back(Remainder { range, chunk_count });
-                }
+                let (request, fetch) = pass.fetches.remove(index);
+                pass.is_unbalanced |= chunk.remainder.is_some()
+                    && request.chunk_count + 1 >= self.max_range_chunk_count;
+                (pass.sync).finish_request(request, chunk.remainder, fetch.latency);
                 self.unjoined
                     .extend(Some(chunk.delta).filter(|delta| !delta.is_empty()));
                 self.note_certificate(&certificate);
@@ -396,15 +349,15 @@ impl Transfer {
             }
             (Err(error), Phase::Reading(pass)) => {
                 return match pass.fetches.iter_mut().find(|(_, fetch)| is_awaited(fetch)) {
-                    Some((remainder, fetch)) => {
+                    Some((request, fetch)) => {
                         fetch.reject_answer(step, &error);
                         // A collision of fingerprints would repeat with the shared salt.
                         if !fetch.is_shared()
                             && let Query::Chunk { min_height, .. } = fetch.query
                         {
-                            let query = pass
+                            let query = request
                                 .base
-                                .build_chunk_query(remainder.range, step.sources.generate_id());
+                                .build_chunk_query(request.range, step.sources.generate_id());
                             fetch.replace_query(Query::Chunk { min_height, query });
                         }
                     }

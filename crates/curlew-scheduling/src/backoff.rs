@@ -23,7 +23,12 @@ impl Backoff {
 
     /// Returns the delay that follows the next failure.
     pub fn get_delay(&self) -> Duration {
-        let factor = 2u32.saturating_pow(self.failure_count);
+        self.get_delay_after(self.failure_count)
+    }
+
+    /// Like [`Self::get_delay`], for a caller that counts the earlier failures itself.
+    pub fn get_delay_after(&self, failure_count: u32) -> Duration {
+        let factor = 2u32.saturating_pow(failure_count);
         self.min_delay.saturating_mul(factor).min(self.max_delay)
     }
 

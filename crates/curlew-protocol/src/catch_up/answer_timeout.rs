@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
+use curlew_scheduling::Backoff;
+
 use super::Query;
 
 const MIN_TIMEOUT: Duration = Duration::from_millis(1500);
 const MAX_TIMEOUT: Duration = Duration::from_secs(120);
-/// The timeout doubles after this many consecutive overdue answers. Such a run of faulty sources is
+/// The timeout doubles after this many consecutive overdue answers. Such a run of faulty upstreams is
 /// less likely than congestion.
 const OVERDUE_COUNT_PER_DOUBLING: u32 = 3;
 /// The latency of a smaller answer says nothing about bandwidth.
@@ -30,7 +32,7 @@ fn get_count_index(query: &Query) -> usize {
 }
 
 impl AnswerTimeout {
-    /// Three times the median latency. One source cannot keep raising it: a slow answer demotes it.
+    /// Three times the median latency. One upstream cannot keep raising it: a slow answer demotes it.
     pub fn get_duration(&self, query: &Query, now: Duration) -> Duration {
         if now >= self.expires_at {
             return MIN_TIMEOUT;
@@ -38,8 +40,8 @@ impl AnswerTimeout {
         let mut latencies = self.latencies.unwrap_or_default();
         latencies.sort();
         let overdue_count = self.overdue_counts[get_count_index(query)];
-        let factor = 2u32.saturating_pow(overdue_count / OVERDUE_COUNT_PER_DOUBLING);
-        (MIN_TIMEOUT.max(3 * latencies[1]) * factor).min(MAX_TIMEOUT)
+        Backoff::new(MIN_TIMEOUT.max(3 * latencies[1]), MAX_TIMEOUT)
+            .get_delay_after(overdue_count / OVERDUE_COUNT_PER_DOUBLING)
     }
 
     pub fn record_answer(

@@ -1,4 +1,4 @@
-//! Tells a slow link from a silent source, before a large answer is requested twice.
+//! Tells a slow link from a silent upstream, before a large answer is requested twice.
 //!
 //! While one is late, this node probes remote nodes. The time from a probe's acknowledgment to
 //! its padding predicts how long that node needs for a chunk. Only the best prediction counts, so a
@@ -8,9 +8,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use curlew_types::{NodeIndex, NodeSet};
+use rand::seq::IteratorRandom;
+use rand::{Rng, RngExt};
 
-use super::step::Step;
-use super::{Context, Message, Output, Query, Reply, Request};
+use super::{Context, Reply};
 
 /// Several packets, since the first one may also hold the acknowledgment and is then not measured.
 pub(super) const PADDING_BYTES: usize = 4 << 10;
@@ -96,47 +97,46 @@ impl Bandwidth {
             .map(|timeout| RECOVERY_FACTOR * timeout.max(PROBE_DELAY))
             < previous_timeout
     }
-}
 
-/// Probes a remote node if a large answer is late and none is known to be fast.
-pub(super) fn poll_probes(step: &mut Step) {
-    let Context { now, peers, .. } = *step.context;
-    let (remote, bandwidth) = (peers - step.sources.region, &mut step.sources.bandwidth);
-    bandwidth.probes.retain(|&peer, probe| {
-        let lifetime = MIN_PROBE_LIFETIME.max(probe.chunk_timeout.unwrap_or_default());
-        peers.contains(peer) && now < probe.started_at + lifetime
-    });
-    let interval = PROBE_INTERVAL * (bandwidth.probes.len() as u32).pow(2);
-    let chunk_timeout = bandwidth.get_timeout(remote, CHUNK_BYTES);
-    let late_bytes = std::mem::take(&mut bandwidth.late_bytes);
-    let is_due = bandwidth.get_timeout(remote, late_bytes) > 2 * PROBE_DELAY
-        && now >= bandwidth.probed_at + interval;
-    let probed: NodeSet = bandwidth.probes.keys().copied().collect();
-    let oldest = (probed
-        .iter()
-        .min_by_key(|peer| bandwidth.probes[peer].started_at))
-    .filter(|_| step.context.is_urgent)
-    .filter(|_| now >= bandwidth.probed_at + chunk_timeout / REPEAT_COUNT_PER_TIMEOUT);
-    if is_due && let Some(peer) = step.sources.select_random(remote - probed).or(oldest) {
-        let id = step.sources.generate_id();
+    /// Returns one of the `remote` nodes and the id of a probe for it, if a large answer is late and
+    /// none is known to be fast.
+    pub fn poll_probe(
+        &mut self,
+        context: &Context,
+        remote: NodeSet,
+        rng: &mut impl Rng,
+    ) -> Option<(NodeIndex, u64)> {
+        let now = context.now;
+        self.probes.retain(|&peer, probe| {
+            let lifetime = MIN_PROBE_LIFETIME.max(probe.chunk_timeout.unwrap_or_default());
+            remote.contains(peer) && now < probe.started_at + lifetime
+        });
+        let late_bytes = std::mem::take(&mut self.late_bytes);
+        if self.get_timeout(remote, late_bytes) <= 2 * PROBE_DELAY
+            || now < self.probed_at + PROBE_INTERVAL * (self.probes.len() as u32).pow(2)
+        {
+            return None;
+        }
+        let repeat_at =
+            self.probed_at + self.get_timeout(remote, CHUNK_BYTES) / REPEAT_COUNT_PER_TIMEOUT;
+        let probed: NodeSet = self.probes.keys().copied().collect();
+        let oldest = (probed
+            .iter()
+            .min_by_key(|peer| self.probes[peer].started_at))
+        .filter(|_| context.is_urgent && now >= repeat_at);
+        let (peer, id) = (
+            (remote - probed).iter().choose(rng).or(oldest)?,
+            rng.random(),
+        );
         let probe = Probe {
             id,
             started_at: now,
             is_acknowledged: false,
             chunk_timeout: None,
         };
-        step.sources.bandwidth.probes.insert(peer, probe);
-        step.sources.bandwidth.probed_at = now;
-        let request = Request {
-            id,
-            query: Query::Probe,
-            may_relay: false,
-        };
-        step.outputs.push(Output::Send {
-            to: peer,
-            message: Message::Request(request),
-            is_bulk: false,
-        });
+        self.probes.insert(peer, probe);
+        self.probed_at = now;
+        Some((peer, id))
     }
 }
 

@@ -1,6 +1,6 @@
 //! The requests in flight for one query.
 //!
-//! A silent source cannot be told from a slow link. So an overdue request is hedged, not abandoned:
+//! A silent upstream cannot be told from a slow link. So an overdue request is hedged, not abandoned:
 //! the query also goes to another node, and the first answer wins.
 
 use std::time::Duration;
@@ -10,7 +10,7 @@ use curlew_types::{NodeIndex, NodeSet};
 use super::bandwidth::CHUNK_BYTES;
 use super::payload::MAX_PAYLOAD_BYTES;
 use super::step::Step;
-use super::{Message, Output, Query, Reply, Request};
+use super::{Query, Reply};
 
 /// The time in which a region peer must reply, at least with `Reply::Pending`.
 pub(super) const REGION_REPLY_TIMEOUT: Duration = Duration::from_millis(200);
@@ -18,8 +18,8 @@ pub(super) const REGION_REPLY_TIMEOUT: Duration = Duration::from_millis(200);
 const REMOTE_REPLY_TIMEOUT: Duration = Duration::from_millis(500);
 /// The time in which a region peer must answer from its own view.
 const REGION_ANSWER_TIMEOUT: Duration = Duration::from_millis(700);
-/// A relay gets the answer timeouts of this many sources.
-const RELAY_SOURCE_COUNT: u32 = 3;
+/// A regional cache gets the answer timeouts of this many upstreams.
+const RELAY_UPSTREAM_COUNT: u32 = 3;
 /// A further request replaces the oldest.
 pub(super) const MAX_CALL_COUNT: usize = 12;
 
@@ -39,25 +39,25 @@ impl Call {
     /// the fastest link needs for `expected_bytes`.
     fn check_overdue(&self, step: &mut Step, query: &Query) -> bool {
         let wait = step.context.now.saturating_sub(self.sent_at);
-        let remote = step.context.peers - step.sources.region;
+        let remote = step.context.peers - step.upstreams.region;
         let mut timeout = self.get_timeout(step, query);
         if let Some(byte_count) = self.expected_bytes
             && (self.may_relay || remote.contains(self.peer))
         {
-            step.sources.bandwidth.record_wait(wait, byte_count);
-            timeout = timeout.max(step.sources.bandwidth.get_timeout(remote, byte_count));
+            step.upstreams.bandwidth.record_wait(wait, byte_count);
+            timeout = timeout.max(step.upstreams.bandwidth.get_timeout(remote, byte_count));
         }
         wait >= timeout
     }
 
     fn get_timeout(&self, step: &Step, query: &Query) -> Duration {
         let answer_timeout = step
-            .sources
+            .upstreams
             .answer_timeout
             .get_duration(query, step.context.now);
-        match (step.sources.region.contains(self.peer), self.is_slow) {
-            _ if self.peer == step.sources.node => Duration::MAX,
-            (true, true) if self.may_relay => RELAY_SOURCE_COUNT * answer_timeout,
+        match (step.upstreams.region.contains(self.peer), self.is_slow) {
+            _ if self.peer == step.upstreams.node => Duration::MAX,
+            (true, true) if self.may_relay => RELAY_UPSTREAM_COUNT * answer_timeout,
             (true, true) => REGION_ANSWER_TIMEOUT,
             (true, false) => REGION_REPLY_TIMEOUT,
             (false, true) => answer_timeout,
@@ -81,7 +81,7 @@ impl Calls {
         query: &Query,
         may_relay: bool,
     ) {
-        let (id, sent_at) = (step.sources.generate_id(), step.context.now);
+        let (id, sent_at) = (step.upstreams.generate_id(), step.context.now);
         if self.calls.len() == MAX_CALL_COUNT {
             self.calls.remove(0);
         }
@@ -94,16 +94,7 @@ impl Calls {
             is_overdue: false,
             expected_bytes: matches!(query, Query::Chunk { .. }).then_some(CHUNK_BYTES),
         });
-        let message = Message::Request(Request {
-            id,
-            query: query.clone(),
-            may_relay,
-        });
-        step.outputs.push(Output::Send {
-            to: peer,
-            message,
-            is_bulk: false,
-        });
+        step.send_request(peer, id, query.clone(), may_relay);
     }
 
     /// Whether a request is in flight and not overdue.
@@ -127,18 +118,18 @@ impl Calls {
             .take_if(|(peer, _)| !step.context.peers.contains(*peer));
         self.calls.retain_mut(|call| {
             let is_connected =
-                call.peer == step.sources.node || step.context.peers.contains(call.peer);
+                call.peer == step.upstreams.node || step.context.peers.contains(call.peer);
             if !is_connected && call.is_overdue {
-                step.sources.answer_timeout.cancel_overdue(query);
+                step.upstreams.answer_timeout.cancel_overdue(query);
             }
             if is_connected && !call.is_overdue && call.check_overdue(step, query) {
                 call.is_overdue = true;
-                step.sources.penalize_overdue(call.peer, query, now);
-                if call.is_slow && step.sources.region.contains(call.peer) {
-                    step.sources
+                step.upstreams.penalize_overdue(call.peer, query, now);
+                if call.is_slow && step.upstreams.region.contains(call.peer) {
+                    step.upstreams
                         .skip_member(call.peer, call.get_timeout(step, query), now);
                 } else if call.is_slow {
-                    step.sources.answer_timeout.record_overdue(query, now);
+                    step.upstreams.answer_timeout.record_overdue(query, now);
                 }
             }
             is_connected
@@ -174,9 +165,9 @@ impl Calls {
             .now
             .saturating_sub(self.calls.remove(index).sent_at);
         if let Reply::Answer(answer) = reply
-            && !step.sources.region.contains(from)
+            && !step.upstreams.region.contains(from)
         {
-            step.sources.answer_timeout.record_answer(
+            step.upstreams.answer_timeout.record_answer(
                 query,
                 latency,
                 answer.payload.len(),

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use curlew_scheduling::Backoff;
 use curlew_types::{DELTA, Hash, NodeIndex, NodeSet};
 
 use super::calls::{Calls, MAX_CALL_COUNT, REGION_REPLY_TIMEOUT};
@@ -11,11 +12,9 @@ use super::{Answer, Query, Refusal, Reply};
 
 /// A `Query::Delta` first goes to this many region peers that may answer only from their own view.
 const DIRECT_ATTEMPT_COUNT: u32 = 2;
-/// After this many attempts a node uses its own relay, and waits between attempts.
+/// After this many attempts a node uses its own regional cache, and waits between attempts.
 const SHARED_ATTEMPT_COUNT: u32 = 6;
-/// Doubles with each further attempt.
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(25);
-const MAX_RETRY_DELAY: Duration = Duration::from_millis(800);
+const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(25), Duration::from_millis(800));
 
 pub(super) struct Fetch {
     pub query: Query,
@@ -65,7 +64,7 @@ impl Fetch {
         }
     }
 
-    /// Whether the next attempt may use another member's relay.
+    /// Whether the next attempt may use another member's regional cache.
     pub fn is_shared(&self) -> bool {
         self.attempt_count < SHARED_ATTEMPT_COUNT
     }
@@ -103,12 +102,12 @@ impl Fetch {
         if !self.is_idle() || context.now < self.retry_at {
             return;
         }
-        if let Some(peer) = step.only_source {
+        if let Some(peer) = step.only_upstream {
             self.calls.send_request(step, peer, &self.query, false);
         } else if matches!(self.query, Query::Delta { .. })
             && self.attempt_count < DIRECT_ATTEMPT_COUNT
             && let Some(peer) =
-                step.sources
+                step.upstreams
                     .select_member(context, &self.query, self.asked_directly)
         {
             self.asked_directly.insert(peer);
@@ -117,29 +116,30 @@ impl Fetch {
             let excluded = if self.is_shared() {
                 self.asked_owners
             } else {
-                step.sources.region
+                step.upstreams.region
             };
-            let owner = step.sources.select_owner(context, self.owner_key, excluded);
+            let owner = step
+                .upstreams
+                .select_owner(context, self.owner_key, excluded);
             self.asked_owners.insert(owner);
             self.permitted_relays.insert(owner);
             self.calls.send_request(step, owner, &self.query, true);
         }
         self.requested_at = context.now;
         self.attempt_count = self.attempt_count.saturating_add(1);
-        if let Some(exponent) = self.attempt_count.checked_sub(SHARED_ATTEMPT_COUNT) {
-            self.retry_at =
-                context.now + MAX_RETRY_DELAY.min(MIN_RETRY_DELAY * 2u32.saturating_pow(exponent));
+        if let Some(failure_count) = self.attempt_count.checked_sub(SHARED_ATTEMPT_COUNT) {
+            self.retry_at = context.now + RETRY_BACKOFF.get_delay_after(failure_count);
         }
     }
 
     /// Asks one more peer twice per [`DELTA`], long before an open request is overdue. Otherwise one
-    /// faulty source could keep a node that the quorum needs behind for longer than a term lasts.
+    /// faulty upstream could keep a node that the quorum needs behind for longer than a term lasts.
     pub fn hedge_query(&mut self, step: &mut Step) {
         let (context, asked) = (step.context, self.hedged | self.calls.get_peers());
         if self.verifying.is_none()
             && context.now >= self.requested_at + DELTA / 2
             && self.hedged.len() < MAX_CALL_COUNT / 2
-            && let Some(peer) = step.sources.select_upstream(context, &self.query, asked)
+            && let Some(peer) = step.upstreams.select_upstream(context, &self.query, asked)
         {
             self.hedged.insert(peer);
             self.requested_at = context.now;
@@ -166,14 +166,14 @@ impl Fetch {
                     && (!self.hedged.contains(from) || self.permitted_relays.contains(from)),
             );
             if !self.asked_owners.contains(from) && self.latency > REGION_REPLY_TIMEOUT {
-                step.sources
+                step.upstreams
                     .penalize_peer(from, &self.query, step.context.now);
             }
-            step.sources.demote_peer(from, &self.query);
+            step.upstreams.demote_peer(from, &self.query);
             return None;
         };
         let origin = match answer.relayed_from {
-            Some(peer) if from == step.sources.node => Origin {
+            Some(peer) if from == step.upstreams.node => Origin {
                 peer,
                 is_author: true,
             },
@@ -189,7 +189,7 @@ impl Fetch {
 
     /// Blames the origin of the answer under verification, and allows another attempt.
     pub fn reject_answer(&mut self, step: &mut Step, error: &PayloadError) {
-        // Skipping an owner for the lie of its source would move all its keys to other members.
+        // Skipping an owner for the lie of its upstream would move all its keys to other members.
         if let Some((_, origin)) = self.verifying.take()
             && origin.is_author
         {

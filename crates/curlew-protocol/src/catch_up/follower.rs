@@ -67,7 +67,7 @@ impl Follower {
             // The live stream has overtaken the answer.
             return self.finish_attempt(step, id, answer.certificate.header.height);
         }
-        let (cluster, decided) = (step.sources.cluster.clone(), step.context.table.clone());
+        let (cluster, decided) = (step.upstreams.cluster.clone(), step.context.table.clone());
         let verify_answer = move || {
             let certificate = answer.verify_certificate(min_height, &cluster)?;
             build_adoption(
@@ -102,13 +102,13 @@ impl Follower {
         }
     }
 
-    /// Demotes a source that was slow or stopped below the target, so it cannot keep this node behind.
+    /// Demotes an upstream that was slow or stopped below the target, so it cannot keep this node behind.
     fn finish_attempt(&mut self, step: &mut Step, id: u64, height: Height) {
         if let Some(Attempt { fetch, target, .. }) = self.0.take()
             && let Some(origin) = fetch.get_origin(id)
             && (height < target || fetch.latency > REGION_REPLY_TIMEOUT / 2)
         {
-            step.sources.demote_peer(origin.peer, &fetch.query);
+            step.upstreams.demote_peer(origin.peer, &fetch.query);
         }
     }
 }

@@ -2,12 +2,12 @@
 
 use std::fmt;
 
-use curlew_table::Delta;
+use curlew_table::{Delta, KeyRange, Table, VerifiedChunk};
 use curlew_types::{Adoption, Certificate, Height};
 
+use super::Reply;
 use super::payload::PayloadError;
-use super::server::Served;
-use super::transfer::Verified;
+use super::request_queue::Requester;
 
 /// A deterministic computation on immutable data.
 pub struct Job {
@@ -30,6 +30,22 @@ pub(super) enum Finished {
         is_fallback: bool,
         result: Result<Verified, PayloadError>,
     },
+}
+
+/// The result of a server's job.
+pub(super) struct Served {
+    pub requester: Requester,
+    pub reply: Reply,
+    pub min_cost_bytes: usize,
+}
+
+/// The result of a transfer's job.
+pub(super) enum Verified {
+    Plan(Certificate, Vec<KeyRange>),
+    Chunk(Certificate, VerifiedChunk),
+    ChangeLog(Certificate, Delta),
+    Joined(Table),
+    Complete(Adoption),
 }
 
 impl Job {

@@ -24,7 +24,7 @@ pub enum Query {
     /// The changes from the decided table at `since` to a later view, as many as fit one message.
     Delta { since: Height },
     /// Like `Delta`, for a reader that cannot verify the answer before its transfer ends.
-    SideDelta { since: Height },
+    ChangeLog { since: Height },
     /// A partition of the key space.
     Plan { min_height: Height },
     Chunk {
@@ -62,7 +62,7 @@ pub enum Refusal {
     Behind,
     /// The server's view is high enough, but it has no delta from the query's height.
     NotRetained,
-    /// The server's queue is full, the sender's allowance is exhausted, or the relay got no answer.
+    /// The server's queue is full, the sender's quota is exhausted, or the regional cache got no answer.
     Unavailable,
 }
 
@@ -80,14 +80,14 @@ impl Query {
     /// The lowest height that the certificate of an answer may have.
     pub(super) fn get_min_height(&self) -> Height {
         match *self {
-            Self::Delta { since } | Self::SideDelta { since } => get_next_height(since),
+            Self::Delta { since } | Self::ChangeLog { since } => get_next_height(since),
             Self::Plan { min_height } | Self::Chunk { min_height, .. } => min_height,
             Self::Probe => Height::default(),
         }
     }
 
     pub(super) fn is_delta(&self) -> bool {
-        matches!(self, Self::Delta { .. } | Self::SideDelta { .. })
+        matches!(self, Self::Delta { .. } | Self::ChangeLog { .. })
     }
 
     pub(super) fn compute_hash(&self) -> Hash {

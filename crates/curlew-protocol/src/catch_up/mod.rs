@@ -3,25 +3,25 @@
 //!
 //! `follower` closes gaps that peers retain as deltas, and `transfer` all others, with chunks. Both
 //! ask only members of their own region, this node included. A member's `server` answers from its
-//! view or, failing that, its `relay` fetches the answer once for the whole region.
+//! view or, failing that, its `regional_cache` fetches the answer once for the whole region.
 
-mod allowances;
 mod answer_timeout;
 mod bandwidth;
 mod calls;
+mod change_log;
 mod fallback;
 mod fetch;
 mod follower;
 mod job;
 mod message;
 mod payload;
-mod relay;
+mod quotas;
+mod regional_cache;
 mod request_queue;
 mod server;
-mod side_delta;
-mod sources;
 mod step;
 mod transfer;
+mod upstreams;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -36,9 +36,9 @@ use self::job::Finished;
 pub use self::job::{Job, JobOutput};
 pub use self::message::{Answer, Message, Query, Refusal, Reply, Request};
 use self::server::Server;
-use self::sources::Sources;
 use self::step::Step;
 use self::transfer::Transfer;
+use self::upstreams::Upstreams;
 
 /// The state of the node, as of one call.
 pub struct Context<'a> {
@@ -88,7 +88,7 @@ pub struct CatchUp {
     gap: Duration,
     received_bytes: u64,
     is_bulk: bool,
-    sources: Sources,
+    upstreams: Upstreams,
     follower: Follower,
     transfer: Option<(Transfer, Fallback)>,
     saved_chunks: Option<SavedChunks>,
@@ -103,7 +103,7 @@ impl CatchUp {
             gap: Duration::ZERO,
             received_bytes: 0,
             is_bulk: false,
-            sources: Sources::new(cluster, node, seed),
+            upstreams: Upstreams::new(cluster, node, seed),
             follower: Follower::default(),
             transfer: None,
             saved_chunks: None,
@@ -116,9 +116,9 @@ impl CatchUp {
         self.saved_chunks = Some(chunks);
     }
 
-    /// Records the `height` that `peer` claims to hold. A claim only orders the choice of sources.
+    /// Records the `height` that `peer` claims to hold. A claim only orders the choice of upstreams.
     pub fn note_peer_height(&mut self, peer: NodeIndex, height: Height, now: Duration) {
-        self.sources.note_claim(peer, height, now);
+        self.upstreams.note_claim(peer, height, now);
     }
 
     /// Works until the decided height is at least `height`, which has a verified certificate.
@@ -154,7 +154,7 @@ impl CatchUp {
         message: Message,
     ) -> Vec<Output> {
         let mut outputs = Vec::new();
-        if self.sources.cluster.get_all_nodes().contains(from) {
+        if self.upstreams.cluster.get_all_nodes().contains(from) {
             self.dispatch_message(context, from, message, &mut outputs);
         }
         self.advance_roles(context, outputs)
@@ -162,7 +162,7 @@ impl CatchUp {
 
     pub fn handle_job(&mut self, context: &Context, output: JobOutput) -> Vec<Output> {
         let mut outputs = Vec::new();
-        let step = &mut Step::new(context, &mut self.sources, &mut outputs);
+        let step = &mut Step::new(context, &mut self.upstreams, &mut outputs);
         match *output.0 {
             Finished::Server(served) => self.server.handle_job(step, served),
             Finished::Follower { id, result } => self.follower.handle_job(step, id, result),
@@ -203,12 +203,12 @@ impl CatchUp {
         message: Message,
         outputs: &mut Vec<Output>,
     ) {
-        let step = &mut Step::new(context, &mut self.sources, outputs);
+        let step = &mut Step::new(context, &mut self.upstreams, outputs);
         match message {
             Message::Request(request) => self.server.handle_request(step, from, request),
             Message::Reply { id, reply } => {
-                if (step.sources.bandwidth).handle_reply(context, from, id, &reply) {
-                    step.sources.answer_timeout.record_recovery(context.now);
+                if (step.upstreams.bandwidth).handle_reply(context, from, id, &reply) {
+                    step.upstreams.answer_timeout.record_recovery(context.now);
                 }
                 self.server.handle_reply(step, from, id, &reply);
                 self.follower.handle_reply(step, from, id, &reply);
@@ -230,14 +230,16 @@ impl CatchUp {
         let is_adopting = outputs
             .iter()
             .any(|output| matches!(output, Output::Adopt(_)));
-        let node = self.sources.node;
+        let node = self.upstreams.node;
         loop {
             if self.height < self.target && !is_adopting {
                 self.poll_reader(context, &mut outputs);
             }
-            let step = &mut Step::new(context, &mut self.sources, &mut outputs);
+            let step = &mut Step::new(context, &mut self.upstreams, &mut outputs);
             self.server.poll(step);
-            bandwidth::poll_probes(step);
+            if let Some((peer, id)) = step.upstreams.poll_probe(context) {
+                step.send_request(peer, id, Query::Probe, false);
+            }
             let is_loopback =
                 |output: &mut Output| matches!(output, Output::Send { to, .. } if *to == node);
             let Some(Output::Send { message, .. }) = outputs.extract_if(.., is_loopback).next()
@@ -250,7 +252,7 @@ impl CatchUp {
 
     /// The follower keeps trying during a transfer, which lying peers may have caused.
     fn poll_reader(&mut self, context: &Context, outputs: &mut Vec<Output>) {
-        let step = &mut Step::new(context, &mut self.sources, outputs);
+        let step = &mut Step::new(context, &mut self.upstreams, outputs);
         self.follower.poll(step, self.target, self.is_bulk);
         self.transfer
             .take_if(|(transfer, _)| transfer.is_obsolete(context));

@@ -5,8 +5,47 @@ use std::collections::BTreeMap;
 use curlew_scheduling::{FairQueue, TokenBucket};
 use curlew_types::NodeIndex;
 
-use super::server::MAX_REQUESTS_PER_PEER;
 use super::{Context, Request};
+
+/// The requests of one peer in one queue, or waiting in the regional cache. Exceeds a reader's window.
+pub(super) const MAX_REQUESTS_PER_PEER: usize = 40;
+
+/// Each class has its own queue and limits, so that none can starve another.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Class {
+    SmallDelta,
+    RegionBulk,
+    RemoteBulk,
+    Relayed,
+}
+
+impl Class {
+    pub const ALL: [Self; 4] = [
+        Self::SmallDelta,
+        Self::RegionBulk,
+        Self::RemoteBulk,
+        Self::Relayed,
+    ];
+
+    /// The limits are bytes per second, per peer and in total.
+    pub fn create_queue(self) -> RequestQueue {
+        match self {
+            Self::SmallDelta => RequestQueue::new(2 << 20, 8 << 20),
+            Self::RegionBulk => RequestQueue::new(8 << 20, 12 << 20),
+            Self::RemoteBulk => RequestQueue::new(3 << 20, 4 << 20),
+            Self::Relayed => RequestQueue::new(16 << 20, 128 << 20),
+        }
+    }
+}
+
+/// Where a reply goes.
+#[derive(Clone, Copy)]
+pub(super) struct Requester {
+    pub peer: NodeIndex,
+    pub id: u64,
+    pub class: Class,
+    pub is_chunk: bool,
+}
 
 /// A bucket that allows a burst of a quarter of a second.
 pub(super) fn create_bucket(bytes_per_second: usize) -> TokenBucket {
@@ -22,7 +61,7 @@ pub(super) struct RequestQueue {
 }
 
 impl RequestQueue {
-    pub fn new(peer_bytes_per_second: usize, total_bytes_per_second: usize) -> Self {
+    fn new(peer_bytes_per_second: usize, total_bytes_per_second: usize) -> Self {
         Self {
             waiting: FairQueue::default(),
             peer_bytes_per_second,

@@ -6,17 +6,15 @@ use curlew_scheduling::TokenBucket;
 use curlew_table::MAX_CHUNK_RECORD_COUNT;
 use curlew_types::{Adoption, Certificate, Change, Height, NodeIndex, ViewHistory};
 
-use super::allowances::Allowances;
 use super::bandwidth::PADDING_BYTES;
-use super::job::Finished;
+use super::job::{Finished, Served};
 use super::payload::{self, MAX_DELTA_RECORD_COUNT};
-use super::relay::Relay;
-use super::request_queue::RequestQueue;
+use super::quotas::Quotas;
+use super::regional_cache::RegionalCache;
+use super::request_queue::{Class, RequestQueue, Requester};
 use super::step::Step;
 use super::{Context, Job, Output, Query, Refusal, Reply, Request};
 
-/// The requests of one peer in one queue, or waiting in the relay. Exceeds a reader's window.
-pub(super) const MAX_REQUESTS_PER_PEER: usize = 40;
 /// Concurrent jobs per class. Holds also while the rate limits are lifted.
 const MAX_JOB_COUNT: usize = 2;
 /// A delta of at most this many records is served as live traffic.
@@ -33,69 +31,25 @@ const REPLY_COST_BYTES: usize = 2 << 10;
 const SCAN_COST_BYTES: usize = 48 << 10;
 /// The minimum charge for merging one record, which the merge may drop.
 const RECORD_COST_BYTES: usize = 8;
-/// Shared by all peers that have exhausted their allowance: about 1% of a core, and 0.25 MB/s.
+/// Shared by all peers that have exhausted their quota: about 1% of a core, and 0.25 MB/s.
 const SPARE_RECORDS_PER_SECOND: usize = 30_000;
 const SPARE_BURST_RECORD_COUNT: usize = 1_000_000;
-/// The outage allowances begin this long into a stall, so that a proposer change is not slowed by a flood.
-const ALLOWANCE_LIFT_DELAY: Duration = Duration::from_secs(3);
+/// The outage quotas begin this long into a stall, so that a proposer change is not slowed by a flood.
+const QUOTA_LIFT_DELAY: Duration = Duration::from_secs(3);
 /// The minimum charge for an answer.
 const MIN_ANSWER_RECORD_COUNT: usize = 100;
-
-/// Each class has its own queue and limits, so that none can starve another.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Class {
-    SmallDelta,
-    RegionBulk,
-    RemoteBulk,
-    Relayed,
-}
-
-impl Class {
-    const ALL: [Self; 4] = [
-        Self::SmallDelta,
-        Self::RegionBulk,
-        Self::RemoteBulk,
-        Self::Relayed,
-    ];
-
-    /// The limits are bytes per second, per peer and in total.
-    fn create_queue(self) -> RequestQueue {
-        match self {
-            Self::SmallDelta => RequestQueue::new(2 << 20, 8 << 20),
-            Self::RegionBulk => RequestQueue::new(8 << 20, 12 << 20),
-            Self::RemoteBulk => RequestQueue::new(3 << 20, 4 << 20),
-            Self::Relayed => RequestQueue::new(16 << 20, 128 << 20),
-        }
-    }
-}
-
-/// Where a reply goes.
-#[derive(Clone, Copy)]
-pub(super) struct Requester {
-    pub peer: NodeIndex,
-    id: u64,
-    class: Class,
-    is_chunk: bool,
-}
-
-/// The result of a server's job.
-pub(super) struct Served {
-    requester: Requester,
-    reply: Reply,
-    min_cost_bytes: usize,
-}
 
 /// Builds a reply on a background thread.
 type BuildReply = Box<dyn FnOnce() -> Reply + Send + Sync>;
 
 pub(super) struct Server {
     history: ViewHistory,
-    allowances: Allowances,
-    /// Owed in addition during an outage, in which this node may be the only source of a reader.
-    outage_allowances: Allowances,
+    quotas: Quotas,
+    /// Granted in addition during an outage, in which this node may be the only upstream of a reader.
+    outage_quotas: Quotas,
     spare_budget: TokenBucket,
     urgent_since: Option<Duration>,
-    relay: Relay,
+    cache: RegionalCache,
     /// By `Class`.
     queues: [RequestQueue; Class::ALL.len()],
     job_counts: [usize; Class::ALL.len()],
@@ -105,11 +59,11 @@ impl Server {
     pub fn new() -> Self {
         Self {
             history: ViewHistory::default(),
-            allowances: Allowances::default(),
-            outage_allowances: Allowances::default(),
+            quotas: Quotas::default(),
+            outage_quotas: Quotas::default(),
             spare_budget: TokenBucket::new(SPARE_RECORDS_PER_SECOND, SPARE_BURST_RECORD_COUNT),
             urgent_since: None,
-            relay: Relay::default(),
+            cache: RegionalCache::default(),
             queues: Class::ALL.map(Class::create_queue),
             job_counts: [0; _],
         }
@@ -117,16 +71,16 @@ impl Server {
 
     pub fn record_adoption(&mut self, adoption: &Adoption) {
         self.history.push(adoption);
-        self.allowances
+        self.quotas
             .record_changes(adoption.change.get_record_count());
     }
 
-    /// Charges the work of `query` to the allowance of `peer`, or else to the spare budget.
+    /// Charges the work of `query` to the quota of `peer`, or else to the spare budget.
     fn admit_query(&mut self, step: &Step, peer: NodeIndex, query: &Query) -> bool {
         let Context { now, table, .. } = *step.context;
         let count_since = |height| self.history.count_records_since(height).unwrap_or(0);
         let record_count = match *query {
-            Query::Delta { since } | Query::SideDelta { since } => {
+            Query::Delta { since } | Query::ChangeLog { since } => {
                 count_since(since).min(DELTA_RECORD_COUNT)
             }
             Query::Chunk { .. } => table.get_record_count().min(MAX_CHUNK_RECORD_COUNT),
@@ -134,25 +88,24 @@ impl Server {
         }
         .max(MIN_ANSWER_RECORD_COUNT);
         let retained_count = self.history.get_oldest_base().map_or(0, count_since);
-        for allowances in [&mut self.allowances, &mut self.outage_allowances] {
-            allowances.advance_time(table.get_record_count().max(retained_count), now);
+        for quotas in [&mut self.quotas, &mut self.outage_quotas] {
+            quotas.advance_time(table.get_record_count().max(retained_count), now);
         }
-        let cluster = &step.sources.cluster;
+        let cluster = &step.upstreams.cluster;
         let region_size = cluster.get_region_nodes(cluster.get_region(peer)).len();
-        let source_count = if step.sources.region.contains(peer) {
+        let upstream_count = if step.upstreams.region.contains(peer) {
             region_size - 1
         } else {
             cluster.get_node_count() - region_size
         };
-        let is_outage =
-            (self.urgent_since).is_some_and(|since| now >= since + ALLOWANCE_LIFT_DELAY);
-        (is_outage && self.outage_allowances.try_charge(peer, record_count, 1))
-            || self.allowances.try_charge(peer, record_count, source_count)
+        let is_outage = (self.urgent_since).is_some_and(|since| now >= since + QUOTA_LIFT_DELAY);
+        (is_outage && self.outage_quotas.try_charge(peer, record_count, 1))
+            || self.quotas.try_charge(peer, record_count, upstream_count)
             || self.spare_budget.try_take(record_count, now)
     }
 
     pub fn handle_request(&mut self, step: &mut Step, from: NodeIndex, request: Request) {
-        let (id, is_member) = (request.id, step.sources.region.contains(from));
+        let (id, is_member) = (request.id, step.upstreams.region.contains(from));
         let class = match self.check_query(step.context, &request.query) {
             Ok(true) => Class::SmallDelta,
             Ok(false) if is_member => Class::RegionBulk,
@@ -177,7 +130,7 @@ impl Server {
         if context.view.is_none() || context.height < query.get_min_height() {
             return Err(Refusal::Behind);
         }
-        let (Query::Delta { since } | Query::SideDelta { since }) = *query else {
+        let (Query::Delta { since } | Query::ChangeLog { since }) = *query else {
             return Ok(false);
         };
         let record_count = self
@@ -192,7 +145,7 @@ impl Server {
         let view = context.view.ok_or(Reply::Refused(Refusal::Behind))?.clone();
         match query {
             Query::Probe => Err(Reply::Padding([0; PADDING_BYTES].as_slice().into())),
-            Query::Delta { since } | Query::SideDelta { since } => {
+            Query::Delta { since } | Query::ChangeLog { since } => {
                 self.prepare_delta(since).map_err(Reply::Refused)
             }
             Query::Plan { .. } => Ok((
@@ -229,7 +182,7 @@ impl Server {
     }
 
     pub fn handle_reply(&mut self, step: &mut Step, from: NodeIndex, id: u64, reply: &Reply) {
-        self.relay.handle_reply(step, from, id, reply);
+        self.cache.handle_reply(step, from, id, reply);
     }
 
     pub fn handle_job(&mut self, step: &mut Step, served: Served) {
@@ -242,7 +195,7 @@ impl Server {
             .context
             .is_urgent
             .then(|| self.urgent_since.unwrap_or(step.context.now));
-        self.relay.evict_answers(step);
+        self.cache.evict_answers(step);
         for class in Class::ALL {
             while self.job_counts[class as usize] < MAX_JOB_COUNT
                 && let Some((peer, request)) = self.queues[class as usize].pop_request(step.context)
@@ -260,13 +213,13 @@ impl Server {
                 );
             }
         }
-        self.relay.poll(step);
+        self.cache.poll(step);
         self.send_relayed_replies(step);
     }
 
     fn start_request(&mut self, step: &mut Step, requester: Requester, request: Request) {
         if requester.class == Class::Relayed {
-            self.relay.handle_request(requester, request, step);
+            self.cache.handle_request(requester, request, step);
             return self.send_relayed_replies(step);
         }
         match self.prepare_reply(step.context, request.query) {
@@ -290,7 +243,7 @@ impl Server {
     }
 
     fn send_relayed_replies(&mut self, step: &mut Step) {
-        for (requester, reply) in std::mem::take(&mut self.relay.replies) {
+        for (requester, reply) in std::mem::take(&mut self.cache.replies) {
             self.send_reply(step, requester, reply, 0);
         }
     }
@@ -318,7 +271,9 @@ impl Server {
             peer,
             REPLY_COST_BYTES + byte_count.max(min_cost_bytes),
         );
-        if !is_chunk && byte_count > UNANNOUNCED_DELTA_BYTES && !step.sources.region.contains(peer)
+        if !is_chunk
+            && byte_count > UNANNOUNCED_DELTA_BYTES
+            && !step.upstreams.region.contains(peer)
         {
             step.send_reply(peer, id, Reply::Size(byte_count as u32), false);
         }

@@ -1,6 +1,6 @@
 //! Crosses a gap of any size at a cost that follows the table difference.
 //!
-//! A pass walks the key space with chunks. Each chunk comes from whichever view its source holds, at
+//! A pass walks the key space with chunks. Each chunk comes from whichever view its upstream holds, at
 //! or above the pass's start height, so no server pins a table. The decided table, joined with all
 //! chunks and with the changes from the start height to a height above every chunk's, is the table
 //! at that height. If those changes are lost, another pass fetches what differs by then.
@@ -8,21 +8,19 @@
 use std::time::Duration;
 
 use curlew_scheduling::TokenBucket;
-use curlew_table::{
-    ChunkRequest, Delta, KeyRange, RANGE_CHUNK_COUNT, Table, TableSync, VerifiedChunk,
-};
-use curlew_types::{Adoption, Certificate, Height, NodeIndex, NodeSet, SavedChunks};
+use curlew_table::{ChunkRequest, Delta, RANGE_CHUNK_COUNT, Table, TableSync};
+use curlew_types::{Certificate, Height, NodeIndex, NodeSet, SavedChunks};
 
+use super::change_log::TransferChangeLog;
 use super::fetch::Fetch;
-use super::job::Finished;
+use super::job::Verified;
 use super::message::get_next_height;
 use super::payload::{PayloadError, build_adoption};
 use super::request_queue::create_bucket;
-use super::side_delta::SideDelta;
 use super::step::{Origin, Step};
-use super::{Answer, Context, Output, Query, Reply};
+use super::{Context, Output, Query, Reply};
 
-/// The rate of one reader whose sources are in its region.
+/// The rate of one reader whose upstreams are in its region.
 const BYTES_PER_SECOND: usize = 8 << 20;
 /// A chunk from another region is charged this many times. Such chunks mean that a whole region is
 /// rebuilding its tables, so they are spread over about 7 s for 2 million prefixes.
@@ -34,38 +32,6 @@ const MAX_WINDOW: usize = 16;
 /// A transfer without progress for this long is stalled.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// The result of a transfer's job.
-pub(super) enum Verified {
-    Plan(Certificate, Vec<KeyRange>),
-    Chunk(Certificate, VerifiedChunk),
-    SideDelta(Certificate, Delta),
-    Joined(Table),
-    Complete(Adoption),
-}
-
-/// Runs a job that verifies the certificate of `answer`, then calls `verify_payload`.
-pub(super) fn verify_answer(
-    step: &mut Step,
-    id: u64,
-    query: &Query,
-    answer: Box<Answer>,
-    verify_payload: impl FnOnce(&Answer, Certificate) -> Result<Verified, PayloadError>
-    + Send
-    + Sync
-    + 'static,
-) {
-    let (cluster, min_height) = (step.sources.cluster.clone(), query.get_min_height());
-    let is_fallback = step.only_source.is_some();
-    step.run_job(move || {
-        let certificate = answer.verify_certificate(min_height, &cluster);
-        Finished::Transfer {
-            id,
-            is_fallback,
-            result: certificate.and_then(|certificate| verify_payload(&answer, certificate)),
-        }
-    });
-}
-
 struct Pass {
     sync: TableSync,
     fetches: Vec<(ChunkRequest, Fetch)>,
@@ -73,7 +39,7 @@ struct Pass {
     salt: u64,
     plan_origin: Origin,
     is_unbalanced: bool,
-    side_delta: SideDelta,
+    change_log: TransferChangeLog,
 }
 
 enum Phase {
@@ -127,18 +93,18 @@ impl Transfer {
     pub fn is_obsolete(&self, context: &Context) -> bool {
         let height = match &self.phase {
             Phase::Planning(fetch) => fetch.query.get_min_height(),
-            Phase::Reading(pass) => pass.side_delta.get_start_height(),
+            Phase::Reading(pass) => pass.change_log.get_start_height(),
         };
         context.height >= height
     }
 
     /// Returns the peers that offer a lower view, unless this transfer will finish without them.
     /// While certificates form, every honest peer soon exceeds its height.
-    pub fn find_lower_sources(&self, step: &Step) -> NodeSet {
+    pub fn find_lower_upstreams(&self, step: &Step) -> NodeSet {
         let context = step.context;
         (self.highest.as_ref())
             .filter(|_| context.is_urgent || self.is_stalled(context.now))
-            .map(|highest| (step.sources).find_lower_sources(context, highest.get_height()))
+            .map(|highest| (step.upstreams).find_lower_upstreams(context, highest.get_height()))
             .unwrap_or_default()
     }
 
@@ -149,21 +115,21 @@ impl Transfer {
         }
     }
 
-    /// Starts another pass if the side delta is lost or the plan is unbalanced.
+    /// Starts another pass if the change log is lost or the plan is unbalanced.
     fn check_pass(&mut self, step: &mut Step) {
         let Phase::Reading(pass) = &self.phase else {
             return;
         };
         let mut query = Query::Plan {
-            min_height: pass.side_delta.get_start_height(),
+            min_height: pass.change_log.get_start_height(),
         };
-        if pass.side_delta.is_lost() {
+        if pass.change_log.is_lost() {
             query = Query::Plan {
-                min_height: get_next_height(pass.side_delta.end.get_height()),
+                min_height: get_next_height(pass.change_log.end.get_height()),
             };
         } else if pass.is_unbalanced {
             self.max_range_chunk_count *= 2;
-            step.sources
+            step.upstreams
                 .reject_peer(pass.plan_origin.peer, &query, step.context.now);
         } else {
             return;
@@ -185,7 +151,7 @@ impl Transfer {
         while (self.budget.try_take(0, step.context.now) || step.context.is_urgent)
             && let Some(request) = pass.sync.poll_request(self.unjoined.len())
         {
-            let min_height = pass.side_delta.get_start_height();
+            let min_height = pass.change_log.get_start_height();
             let query = request.base.build_chunk_query(request.range, pass.salt);
             (pass.fetches).push((request, Fetch::new(Query::Chunk { min_height, query })));
         }
@@ -199,7 +165,7 @@ impl Transfer {
             let completion = if self.table.get_root() == highest.get_header().root {
                 Some((highest.clone(), Default::default()))
             } else {
-                let SideDelta { end, delta, .. } = &pass.side_delta;
+                let TransferChangeLog { end, delta, .. } = &pass.change_log;
                 (end.get_height() >= highest.get_height()).then(|| (end.clone(), delta.clone()))
             };
             if let Some((certificate, delta)) = completion {
@@ -212,7 +178,7 @@ impl Transfer {
         } else {
             target.max(highest.get_height())
         };
-        pass.side_delta.poll(step, needed_height, has_all_chunks);
+        pass.change_log.poll(step, needed_height, has_all_chunks);
     }
 
     fn start_table_job(
@@ -220,14 +186,9 @@ impl Transfer {
         step: &mut Step,
         job: impl FnOnce(Table) -> Result<Verified, PayloadError> + Send + Sync + 'static,
     ) {
-        let (id, table) = (step.sources.generate_id(), self.table.clone());
+        let (id, table) = (step.upstreams.generate_id(), self.table.clone());
         self.table_job_id = Some(id);
-        let is_fallback = step.only_source.is_some();
-        step.run_job(move || Finished::Transfer {
-            id,
-            is_fallback,
-            result: job(table),
-        });
+        step.run_transfer_job(id, move || job(table));
     }
 
     fn start_join(&mut self, step: &mut Step) {
@@ -256,20 +217,20 @@ impl Transfer {
         match &mut self.phase {
             Phase::Planning(fetch) => {
                 if let Some(answer) = fetch.handle_reply(step, from, id, reply) {
-                    verify_answer(step, id, &fetch.query, answer, |answer, certificate| {
+                    step.verify_answer(id, &fetch.query, answer, |answer, certificate| {
                         Ok(Verified::Plan(certificate, answer.decode_plan()?))
                     });
                 }
             }
             Phase::Reading(pass) => {
-                pass.side_delta.handle_reply(step, from, id, reply);
+                pass.change_log.handle_reply(step, from, id, reply);
                 for (request, fetch) in &mut pass.fetches {
                     if let Some(answer) = fetch.handle_reply(step, from, id, reply)
                         && let Query::Chunk { query, .. } = &fetch.query
                     {
                         if !step.context.is_urgent {
-                            let source = answer.relayed_from.unwrap_or(from);
-                            let factor = if step.sources.region.contains(source) {
+                            let upstream = answer.relayed_from.unwrap_or(from);
+                            let factor = if step.upstreams.region.contains(upstream) {
                                 1
                             } else {
                                 WIDE_AREA_COST_FACTOR
@@ -278,18 +239,12 @@ impl Transfer {
                                 .take_tokens(factor * answer.payload.len(), step.context.now);
                         }
                         let (base, query) = (request.base.clone(), query.clone());
-                        verify_answer(
-                            step,
-                            id,
-                            &fetch.query,
-                            answer,
-                            move |answer, certificate| {
-                                Ok(Verified::Chunk(
-                                    certificate,
-                                    answer.verify_chunk(&base, &query)?,
-                                ))
-                            },
-                        );
+                        step.verify_answer(id, &fetch.query, answer, move |answer, certificate| {
+                            Ok(Verified::Chunk(
+                                certificate,
+                                answer.verify_chunk(&base, &query)?,
+                            ))
+                        });
                     }
                 }
             }
@@ -323,7 +278,7 @@ impl Transfer {
                     })),
                     plan_origin,
                     is_unbalanced: false,
-                    side_delta: SideDelta::new(certificate, now),
+                    change_log: TransferChangeLog::new(certificate, now),
                 }));
             }
             (Ok(Verified::Chunk(certificate, chunk)), Phase::Reading(pass)) => {
@@ -339,13 +294,13 @@ impl Transfer {
                     .extend(Some(chunk.delta).filter(|delta| !delta.is_empty()));
                 self.note_certificate(&certificate);
             }
-            (Ok(Verified::SideDelta(end, merged)), Phase::Reading(pass)) => {
-                if !pass.side_delta.extend_delta(now, id, end, merged) {
+            (Ok(Verified::ChangeLog(end, merged)), Phase::Reading(pass)) => {
+                if !pass.change_log.extend_delta(now, id, end, merged) {
                     return;
                 }
             }
             (Err(error), Phase::Reading(pass)) if is_table_job => {
-                return pass.side_delta.restart_delta(step, &error);
+                return pass.change_log.restart_delta(step, &error);
             }
             (Err(error), Phase::Reading(pass)) => {
                 return match pass.fetches.iter_mut().find(|(_, fetch)| is_awaited(fetch)) {
@@ -357,11 +312,11 @@ impl Transfer {
                         {
                             let query = request
                                 .base
-                                .build_chunk_query(request.range, step.sources.generate_id());
+                                .build_chunk_query(request.range, step.upstreams.generate_id());
                             fetch.replace_query(Query::Chunk { min_height, query });
                         }
                     }
-                    None => pass.side_delta.handle_error(step, id, &error),
+                    None => pass.change_log.handle_error(step, id, &error),
                 };
             }
             (Err(error), Phase::Planning(fetch)) if is_awaited(fetch) => {

@@ -311,7 +311,7 @@ fn serve_honest_reader_while_flooders_get_only_long_run_budget() {
 }
 
 #[test]
-fn catch_up_while_faulty_members_spend_allowance_through_relay() {
+fn catch_up_while_faulty_members_spend_quota_through_regional_cache() {
     let mut network = Network::new(16, 4, 100_000, 1);
     network.stop_stream(network.cluster.get_region_nodes(0));
     network.commit_expired_updates(1);

@@ -1,7 +1,7 @@
 //! Fetches an answer once for all members of the region that send the same query.
 //!
 //! The members of a returning region hold the same table, so their queries are equal byte for byte.
-//! The relay verifies nothing: only a holder of the reader's table could.
+//! The regional cache verifies nothing: only a holder of the reader's table could.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,7 +11,7 @@ use indexmap::IndexMap;
 
 use super::calls::{Calls, MAX_CALL_COUNT};
 use super::payload::MAX_PAYLOAD_BYTES;
-use super::server::{MAX_REQUESTS_PER_PEER, Requester};
+use super::request_queue::{MAX_REQUESTS_PER_PEER, Requester};
 use super::step::Step;
 use super::{Answer, Query, Refusal, Reply, Request};
 
@@ -21,10 +21,10 @@ const CACHE_LIFETIME: Duration = Duration::from_secs(20);
 const MAX_CACHE_BYTES: usize = 16 << 20;
 const MAX_CACHE_ENTRY_COUNT: usize = 1024;
 
-/// A slower answer demotes its source.
+/// A slower answer demotes its upstream.
 const SLOW_ANSWER_LATENCY: Duration = Duration::from_secs(1);
 
-/// Sources charge this node's allowance for every download. For this long after it has run out, each
+/// Upstreams charge this node's quota for every download. For this long after it has run out, each
 /// other member may start only one at a time, so faulty ones cannot starve this node's own reader.
 const THROTTLE_DURATION: Duration = Duration::from_secs(30);
 
@@ -43,8 +43,8 @@ struct Download {
 }
 
 impl Download {
-    /// Asks another source when one is due. Returns `false` if none is left.
-    /// A source whose answer is overdue is asked again only if there is no other.
+    /// Asks another upstream when one is due. Returns `false` if none is left.
+    /// An upstream whose answer is overdue is asked again only if there is no other.
     fn poll(&mut self, step: &mut Step) -> bool {
         self.calls.check_deadlines(step, &self.query);
         if !self.calls.is_waiting()
@@ -52,13 +52,13 @@ impl Download {
             && let Some(peer) = [self.excluded | self.calls.get_peers(), self.excluded]
                 .into_iter()
                 .find_map(|excluded| {
-                    step.sources
+                    step.upstreams
                         .select_upstream(step.context, &self.query, excluded)
                 })
         {
             self.calls.send_request(step, peer, &self.query, false);
             self.attempt_count += 1;
-            self.excluded = step.sources.region;
+            self.excluded = step.upstreams.region;
         }
 
         self.calls.is_waiting()
@@ -73,36 +73,32 @@ struct Cached {
 /// Both maps have the hash of the whole query as their key, so a faulty member cannot influence the
 /// answer to another query.
 #[derive(Default)]
-pub(super) struct Relay {
+pub(super) struct RegionalCache {
     downloads: BTreeMap<Hash, Download>,
     /// Oldest first.
-    cache: IndexMap<Hash, Cached>,
+    answers: IndexMap<Hash, Cached>,
     cache_bytes: usize,
     throttled_until: Duration,
     /// Replies for the server to send.
     pub replies: Vec<(Requester, Reply)>,
 }
 
-impl Relay {
+impl RegionalCache {
     pub fn handle_request(&mut self, requester: Requester, request: Request, step: &Step) {
         let key = request.query.compute_hash();
         let waiting = self
             .downloads
             .values()
             .flat_map(|download| &download.requesters);
-        if let Some(cached) = self.cache.get(&key) {
-            self.replies
-                .push((requester, Reply::Answer(cached.answer.clone())));
-        } else if waiting.filter(|other| other.peer == requester.peer).count()
+        let is_refused = waiting.filter(|other| other.peer == requester.peer).count()
             >= MAX_REQUESTS_PER_PEER
-        {
-            self.replies
-                .push((requester, Reply::Refused(Refusal::Unavailable)));
+            || !self.downloads.contains_key(&key) && self.is_throttled(step, requester.peer);
+        if let Some(cached) = self.answers.get(&key) {
+            (self.replies).push((requester, Reply::Answer(cached.answer.clone())));
+        } else if is_refused {
+            (self.replies).push((requester, Reply::Refused(Refusal::Unavailable)));
         } else if let Some(download) = self.downloads.get_mut(&key) {
             download.requesters.push(requester);
-        } else if self.is_throttled(step, requester.peer) {
-            self.replies
-                .push((requester, Reply::Refused(Refusal::Unavailable)));
         } else {
             let download = Download {
                 calls: Calls::default(),
@@ -119,7 +115,7 @@ impl Relay {
 
     fn is_throttled(&self, step: &Step, member: NodeIndex) -> bool {
         step.context.now < self.throttled_until
-            && member != step.sources.node
+            && member != step.upstreams.node
             && self
                 .downloads
                 .values()
@@ -141,19 +137,19 @@ impl Relay {
         };
         match reply {
             Reply::Answer(answer) if answer.payload.len() <= MAX_PAYLOAD_BYTES => {
-                step.sources.responsive.insert(from);
-                // A side delta keeps its source, so that one node is responsible for all of it.
+                step.upstreams.responsive.insert(from);
+                // A change log keeps its upstream, so that one node is responsible for all of it.
                 if latency > SLOW_ANSWER_LATENCY
-                    && !matches!(download.query, Query::SideDelta { .. })
+                    && !matches!(download.query, Query::ChangeLog { .. })
                 {
-                    step.sources.demote_peer(from, &download.query);
+                    step.upstreams.demote_peer(from, &download.query);
                 }
                 let answer = Box::new(Answer {
                     relayed_from: Some(from),
                     ..Answer::clone(answer)
                 });
                 self.cache_bytes += answer.payload.len();
-                self.cache.insert(
+                self.answers.insert(
                     key,
                     Cached {
                         answer: answer.clone(),
@@ -165,13 +161,13 @@ impl Relay {
             _ => {
                 download.unavailable_count +=
                     usize::from(matches!(reply, Reply::Refused(Refusal::Unavailable)));
-                step.sources.demote_peer(from, &download.query);
-                // Another source can answer if this one is at its limit, or is a member that has
+                step.upstreams.demote_peer(from, &download.query);
+                // Another upstream can answer if this one is at its limit, or is a member that has
                 // just caught up and has no deltas.
                 if matches!(
                     reply,
                     Reply::Refused(Refusal::Behind | Refusal::NotRetained)
-                ) && !step.sources.region.contains(from)
+                ) && !step.upstreams.region.contains(from)
                 {
                     self.finish_download(key, reply);
                 }
@@ -211,30 +207,30 @@ impl Relay {
         }
     }
 
-    /// Evicts answers that are expired, over the limits, or from a source that was caught lying.
+    /// Evicts answers that are expired, over the limits, or from an upstream that was caught lying.
     pub fn evict_answers(&mut self, step: &mut Step) {
         let now = step.context.now;
-        let blamed = std::mem::take(&mut step.sources.newly_blamed);
+        let blamed = std::mem::take(&mut step.upstreams.newly_blamed);
         if !blamed.is_empty() {
-            self.cache.retain(|_, cached| {
+            self.answers.retain(|_, cached| {
                 cached
                     .answer
                     .relayed_from
-                    .is_none_or(|source| !blamed.contains(source))
+                    .is_none_or(|upstream| !blamed.contains(upstream))
             });
             self.cache_bytes = self
-                .cache
+                .answers
                 .values()
                 .map(|cached| cached.answer.payload.len())
                 .sum();
         }
-        while let Some((_, oldest)) = self.cache.first()
+        while let Some((_, oldest)) = self.answers.first()
             && (now >= oldest.expires_at
                 || self.cache_bytes > MAX_CACHE_BYTES
-                || self.cache.len() > MAX_CACHE_ENTRY_COUNT)
+                || self.answers.len() > MAX_CACHE_ENTRY_COUNT)
         {
             self.cache_bytes -= oldest.answer.payload.len();
-            self.cache.shift_remove_index(0);
+            self.answers.shift_remove_index(0);
         }
     }
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use curlew_scheduling::Backoff;
 use curlew_types::{Cluster, Hash, Height, NodeIndex, NodeSet, encode_borsh};
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
@@ -14,34 +15,34 @@ use super::{Context, Query};
 
 /// A lower claim replaces a higher one only after this long, since messages are reordered.
 const CLAIM_LIFETIME: Duration = Duration::from_secs(2);
-/// A failed region member is skipped for this long, and 4 times longer after each further failure.
-const MIN_BACKOFF: Duration = Duration::from_secs(2);
+/// A failed region member is skipped for this long. Each failure counts twice.
+const SKIP_BACKOFF: Backoff = Backoff::new(Duration::from_secs(2), MAX_BACKOFF);
 /// Also the time without failures after which the backoff returns to its minimum.
 const MAX_BACKOFF: Duration = Duration::from_secs(128);
 /// A member whose answer is overdue is skipped for this multiple of the timeout, so waiting for the
 /// five faulty members of a region takes a small part of a reader's time.
 const SKIP_FACTOR: u32 = 40;
-/// After an overdue reply, a relay tries no new source for this long while a known one answers.
+/// After an overdue reply, a regional cache tries no new upstream for this long while a known one answers.
 const RESPONSIVE_PREFERENCE: Duration = Duration::from_secs(30);
-/// A relay spreads its chunk queries over all region members, or over this many remote nodes.
-const CHUNK_SOURCE_COUNT: usize = 4;
+/// A regional cache spreads its chunk queries over all region members, or over this many remote nodes.
+const CHUNK_UPSTREAM_COUNT: usize = 4;
 
 #[derive(Clone, Default)]
 struct Peer {
     claimed_height: Height,
     claimed_at: Duration,
-    backoff: Duration,
+    failure_count: u32,
     skipped_until: Duration,
 }
 
-pub(super) struct Sources {
+pub(super) struct Upstreams {
     pub cluster: Arc<Cluster>,
     pub node: NodeIndex,
     /// The members of this node's region, itself included.
     pub region: NodeSet,
-    /// Peers whose cached answers the relay has yet to evict.
+    /// Peers whose cached answers the regional cache has yet to evict.
     pub newly_blamed: NodeSet,
-    /// Peers that have answered the relay since they were last demoted.
+    /// Peers that have answered the regional cache since they were last demoted.
     pub responsive: NodeSet,
     prefer_responsive_until: Duration,
     rng: ChaCha12Rng,
@@ -49,19 +50,19 @@ pub(super) struct Sources {
     pub answer_timeout: AnswerTimeout,
     pub bandwidth: Bandwidth,
     /// Peers in order of preference, by `get_order_index`. A peer that fails moves to the back,
-    /// so a node stays with sources that work, and tries every other peer before a failed one.
+    /// so a node stays with upstreams that work, and tries every other peer before a failed one.
     orders: [Vec<NodeIndex>; 3],
 }
 
 fn get_order_index(query: &Query) -> usize {
     match query {
         Query::Delta { .. } => 0,
-        Query::SideDelta { .. } => 1,
+        Query::ChangeLog { .. } => 1,
         Query::Plan { .. } | Query::Chunk { .. } | Query::Probe => 2,
     }
 }
 
-impl Sources {
+impl Upstreams {
     pub fn new(cluster: Arc<Cluster>, node: NodeIndex, seed: [u8; 32]) -> Self {
         let mut rng = ChaCha12Rng::from_seed(seed);
         let orders = std::array::from_fn(|_| {
@@ -90,6 +91,11 @@ impl Sources {
         self.rng.random()
     }
 
+    /// See [`Bandwidth::poll_probe`].
+    pub fn poll_probe(&mut self, context: &Context) -> Option<(NodeIndex, u64)> {
+        (self.bandwidth).poll_probe(context, context.peers - self.region, &mut self.rng)
+    }
+
     pub fn select_random(&mut self, nodes: NodeSet) -> Option<NodeIndex> {
         nodes.iter().choose(&mut self.rng)
     }
@@ -111,7 +117,7 @@ impl Sources {
 
     /// Returns the connected peers that claim a height above the decided one and below `limit`,
     /// unless so many claim to have reached `limit` that one of them is honest.
-    pub fn find_lower_sources(&self, context: &Context, limit: Height) -> NodeSet {
+    pub fn find_lower_upstreams(&self, context: &Context, limit: Height) -> NodeSet {
         let holders = self.filter_peers(context.peers, |peer| peer.claimed_height >= limit);
         if holders.len() > self.cluster.get_max_faulty_count() {
             return NodeSet::default();
@@ -156,7 +162,7 @@ impl Sources {
             .unwrap_or(self.node)
     }
 
-    /// The node that the relay asks: a region peer that claims to be ahead, otherwise a remote
+    /// The node that the regional cache asks: a region peer that claims to be ahead, otherwise a remote
     /// node that does, otherwise any remote node.
     pub fn select_upstream(
         &mut self,
@@ -169,9 +175,9 @@ impl Sources {
             peer.claimed_height >= min_height || peer.claimed_height > context.height
         });
         let remote = context.peers - self.region - excluded;
-        // A side delta stays with the first source of its own order.
+        // A change log stays with the first upstream of its own order.
         let responsive = if context.now < self.prefer_responsive_until
-            && !matches!(query, Query::SideDelta { .. })
+            && !matches!(query, Query::ChangeLog { .. })
         {
             self.responsive
         } else {
@@ -185,13 +191,13 @@ impl Sources {
         ]
         .into_iter()
         .find(|nodes| !nodes.is_empty())?;
-        let source_count = match query {
-            Query::Chunk { .. } => CHUNK_SOURCE_COUNT.max((candidates & self.region).len()),
+        let upstream_count = match query {
+            Query::Chunk { .. } => CHUNK_UPSTREAM_COUNT.max((candidates & self.region).len()),
             _ => 1,
         };
         let preferred: Vec<_> = self
             .iter_preferred(query, candidates)
-            .take(source_count)
+            .take(upstream_count)
             .collect();
         preferred.choose(&mut self.rng).copied()
     }
@@ -222,7 +228,7 @@ impl Sources {
         *skipped_until = (*skipped_until).max(now + MAX_BACKOFF.min(timeout * SKIP_FACTOR));
     }
 
-    /// Penalizes `peer`, and has the relay evict its cached answers.
+    /// Penalizes `peer`, and has the regional cache evict its cached answers.
     pub fn reject_peer(&mut self, peer: NodeIndex, query: &Query, now: Duration) {
         self.penalize_peer(peer, query, now);
         self.newly_blamed.insert(peer);
@@ -234,13 +240,11 @@ impl Sources {
         let peer = &mut self.peers[usize::from(peer)];
         // Requests that were in flight together count as one failure.
         if now >= peer.skipped_until {
-            let factor = if now >= peer.skipped_until + MAX_BACKOFF {
-                0
-            } else {
-                4
-            };
-            peer.backoff = (peer.backoff * factor).clamp(MIN_BACKOFF, MAX_BACKOFF);
-            peer.skipped_until = now + peer.backoff;
+            if now >= peer.skipped_until + MAX_BACKOFF {
+                peer.failure_count = 0;
+            }
+            peer.skipped_until = now + SKIP_BACKOFF.get_delay_after(2 * peer.failure_count);
+            peer.failure_count += 1;
         }
     }
 }

@@ -1,7 +1,7 @@
 //! The merged changes since the start of a pass, collected before peers stop retaining them.
 //!
-//! They cannot be verified before the pass ends, so they all come through one owner from one source
-//! while that works: with several sources, one liar among them would spoil nearly every attempt.
+//! They cannot be verified before the pass ends, so they all come through one owner from one upstream
+//! while that works: with several upstreams, one liar among them would spoil nearly every attempt.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -11,9 +11,9 @@ use curlew_table::Delta;
 use curlew_types::{Certificate, Hash, Height, NodeIndex};
 
 use super::fetch::Fetch;
+use super::job::Verified;
 use super::payload::{MAX_DELTA_RECORD_COUNT, PayloadError};
 use super::step::{Origin, Step};
-use super::transfer::{Verified, verify_answer};
 use super::{Query, Reply};
 
 /// The pause between deltas while chunks remain. Far below the retention of a minute.
@@ -23,7 +23,7 @@ const NOT_RETAINED_THRESHOLD: u32 = 6;
 /// Most memory in the merged, unverified records: a rewrite of about three million routes.
 const MAX_MERGED_BYTES: usize = 96 << 20;
 
-pub(super) struct SideDelta {
+pub(super) struct TransferChangeLog {
     start: Certificate,
     /// The view that `delta` leads to from `start`.
     pub end: Certificate,
@@ -35,7 +35,7 @@ pub(super) struct SideDelta {
     next_fetch_at: Duration,
 }
 
-impl SideDelta {
+impl TransferChangeLog {
     pub fn new(start: Certificate, now: Duration) -> Self {
         let owner_key = start.get_header().root;
         Self {
@@ -67,7 +67,7 @@ impl SideDelta {
             && (is_awaited || step.context.now >= self.next_fetch_at)
         {
             self.fetch = Some((
-                Fetch::with_owner_key(self.owner_key, Query::SideDelta { since }),
+                Fetch::with_owner_key(self.owner_key, Query::ChangeLog { since }),
                 needed_height,
             ));
         }
@@ -86,22 +86,16 @@ impl SideDelta {
         let delta = self.delta.clone();
         // Admission enforces `max_entry_count` only approximately.
         let max_record_count =
-            step.sources.cluster.get_file().max_entry_count + MAX_DELTA_RECORD_COUNT as u64;
-        verify_answer(
-            step,
-            id,
-            &fetch.query,
-            answer,
-            move |answer, certificate| {
-                let merged = delta.merge(&answer.decode_delta()?);
-                if merged.len() as u64 > max_record_count
-                    || merged.get_memory_bytes() > MAX_MERGED_BYTES
-                {
-                    return Err(PayloadError::TooManyRecords(merged.len()));
-                }
-                Ok(Verified::SideDelta(certificate, merged))
-            },
-        );
+            step.upstreams.cluster.get_file().max_entry_count + MAX_DELTA_RECORD_COUNT as u64;
+        step.verify_answer(id, &fetch.query, answer, move |answer, certificate| {
+            let merged = delta.merge(&answer.decode_delta()?);
+            if merged.len() as u64 > max_record_count
+                || merged.get_memory_bytes() > MAX_MERGED_BYTES
+            {
+                return Err(PayloadError::TooManyRecords(merged.len()));
+            }
+            Ok(Verified::ChangeLog(certificate, merged))
+        });
     }
 
     /// Returns `false` if job `id` is not the awaited one.
@@ -142,9 +136,9 @@ impl SideDelta {
         }
     }
 
-    /// Discards an invalid delta, and fetches it again through another owner and source.
+    /// Discards an invalid delta, and fetches it again through another owner and upstream.
     pub fn restart_delta(&mut self, step: &mut Step, error: &PayloadError) {
-        let query = Query::SideDelta {
+        let query = Query::ChangeLog {
             since: self.get_start_height(),
         };
         for &origin in &self.origins {

@@ -19,7 +19,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::broadcast;
 
-use crate::api::{ApiServer, EpochsService, Participant, PendingReplies};
+use crate::api::{ApiServer, EpochsService, Participant};
 use crate::clock::Clock;
 use crate::driver::Driver;
 use crate::epoch_link::EpochLink;
@@ -371,7 +371,7 @@ impl Host {
             inbox,
             metrics: self.metrics.clone(),
             publisher: self.publisher.clone(),
-            pending_replies: PendingReplies::default(),
+            pending_replies: Default::default(),
             seal_replies: broadcast::Sender::new(1),
             status: Mutex::new(Arc::new(status)),
         });

@@ -9,10 +9,10 @@ use curlew_types::{Cluster, NodeIndex, SealReply, View};
 use parking_lot::Mutex;
 use tokio::sync::broadcast;
 
-use crate::api::PendingReplies;
 use crate::clock::Clock;
 use crate::inbox::Inbox;
 use crate::metrics::Metrics;
+use crate::pending_replies::PendingReplies;
 use crate::storage::StorageStatistics;
 
 /// What the protocol thread last reported. Readers never wait for that thread.

@@ -12,7 +12,7 @@ use crate::key::{
     DIGIT_BITS, FAN_OUT, Key, KeyRange, MAX_KEY_BYTES, count_common_digits, get_digit,
 };
 
-pub(crate) const MAX_LEAF_RECORD_COUNT: usize = 16;
+pub(crate) use crate::pool::MAX_LEAF_RECORD_COUNT;
 /// The first hashed byte of a branch. That of a leaf is a record's size, which is never 0.
 pub(crate) const BRANCH_TAG: u8 = 0;
 

@@ -11,9 +11,10 @@ use std::ptr::{NonNull, slice_from_raw_parts_mut};
 use parking_lot::Mutex;
 
 use crate::encoding::MAX_RECORD_BYTES;
-use crate::node::MAX_LEAF_RECORD_COUNT;
 use crate::prefetch::prefetch_bytes;
 
+/// A full leaf is the largest block.
+pub(crate) const MAX_LEAF_RECORD_COUNT: usize = 16;
 /// The alignment of a block, and the difference between the capacities of consecutive classes.
 const CLASS_STEP_BYTES: usize = 32;
 const CLASS_COUNT: usize = (MAX_LEAF_RECORD_COUNT * MAX_RECORD_BYTES).div_ceil(CLASS_STEP_BYTES);

@@ -9,12 +9,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::encoding::{EncodedRecord, MAX_RECORD_BYTES, Reader, check_encoding, write_integer};
 use crate::key::{DIGIT_BITS, FAN_OUT, Key, KeyRange, MAX_KEY_BYTES};
 use crate::node::{BRANCH_TAG, MAX_BRANCH_MESSAGE_BYTES, MAX_LEAF_RECORD_COUNT, Node, Path};
-use crate::prefetch::{MAX_PREFETCH_KEY_COUNT, prefetch_paths};
 use crate::prefix::iter_covering_prefixes;
 use crate::{
     DEFAULT_ORIGIN_ID, Entry, Error, Hash, OriginId, Prefix, Record, RecordKey, Result, Table,
 };
 
+/// The paths of this many keys fit in a level 2 cache.
+const MAX_PREFETCH_KEY_COUNT: usize = 128;
 const FORMAT_VERSION: u8 = 1;
 const LEAF_TAG: u8 = 1;
 const PRUNED_TAG: u8 = 2;
@@ -278,5 +279,30 @@ impl fmt::Debug for VerifiedProof {
             .debug_struct("VerifiedProof")
             .field("record_count", &self.record_offsets.len())
             .finish_non_exhaustive()
+    }
+}
+
+/// Prefetches the nodes from `root` to the leaf of each of `keys`.
+fn prefetch_paths(root: &Node, keys: &[Key]) {
+    let mut cursors: Vec<_> = keys.iter().map(|key| (root, key)).collect();
+    while !cursors.is_empty() {
+        cursors.retain_mut(|(node, key)| match node.block.get_branch() {
+            Some(branch) => {
+                *node = &branch.children[branch.path.get_next_digit(&key.0)];
+                node.block.prefetch_contents();
+                true
+            }
+            None => false,
+        });
+    }
+}
+
+impl Table {
+    /// Speeds up lookups and proofs of `keys` that follow soon, by overlapping their cache misses.
+    pub fn prefetch_records(&self, keys: impl IntoIterator<Item = RecordKey>) {
+        let keys = Vec::from_iter(keys.into_iter().map(|key| Key::from_record_key(&key)));
+        for keys in keys.chunks(MAX_PREFETCH_KEY_COUNT) {
+            prefetch_paths(self.get_root_node(), keys);
+        }
     }
 }

@@ -120,7 +120,11 @@ impl Client {
     /// Returns the local clock if one node confirms it. That node may share its error, so the age of
     /// its certificate, whose timestamp a quorum has checked, must bound that error too.
     pub(crate) async fn confirm_local_clock(&self) -> Option<Clock> {
-        let read = self.search_nodes(self.0.floor.get_height().ok()?, 0, Self::fetch_certificate);
+        let read = self.search_nodes(
+            self.0.minimum_read_height.get_height().ok()?,
+            0,
+            Self::fetch_certificate,
+        );
         let (read, local) = (read.await.ok()?, Clock::read_local());
         let offset_us = (local.unix_time_us).abs_diff(read.certificate.get_header().timestamp_us);
         let is_confirmed = read.value.confirms(&local, MAX_ERROR)
@@ -138,7 +142,11 @@ impl Client {
         has_stepped: bool,
     ) -> Result<Clock> {
         let sample = repeat_if_delayed(|| async {
-            let read = self.search_nodes(self.0.floor.get_height()?, 0, Self::fetch_certificate);
+            let read = self.search_nodes(
+                self.0.minimum_read_height.get_height()?,
+                0,
+                Self::fetch_certificate,
+            );
             Ok(read.await?.value)
         })
         .await?;

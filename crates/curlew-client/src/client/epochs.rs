@@ -38,7 +38,7 @@ impl Client {
                 Self::from_parts(
                     state.connector.to_newest_epoch(),
                     Arc::clone(&state.state_directory),
-                    Arc::clone(&state.floor),
+                    Arc::clone(&state.minimum_read_height),
                 )
             };
             client = state.epochs.successor.get_or_init(build);

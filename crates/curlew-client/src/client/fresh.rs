@@ -62,7 +62,10 @@ impl Client {
             }
         };
         let height = read.certificate.get_height();
-        self.0.floor.record_fresh_height(height).await?;
+        self.0
+            .minimum_read_height
+            .record_fresh_height(height)
+            .await?;
         Ok(read)
     }
 

@@ -80,7 +80,7 @@ impl HeightFile {
         pending_disk: Arc<dyn Disk>,
     ) -> io::Result<Arc<Self>> {
         let (path, file) = (disk.get_path(name), disk.open_file(name)?);
-        let floor = Self {
+        let height_file = Self {
             pending_heights: PendingHeights(pending_disk),
             lock: File::open(&path)?,
             path,
@@ -90,8 +90,8 @@ impl HeightFile {
             write_turn: Default::default(),
             sync_turn: Default::default(),
         };
-        floor.get_height()?;
-        Ok(Arc::new(floor))
+        height_file.get_height()?;
+        Ok(Arc::new(height_file))
     }
 
     pub fn get_height(&self) -> io::Result<Height> {
@@ -109,7 +109,7 @@ impl HeightFile {
         Ok(record)
     }
 
-    /// Makes the floor at least `height`.
+    /// Makes the stored height at least `height`.
     pub async fn raise_height(
         self: &Arc<Self>,
         height: Height,
@@ -135,10 +135,10 @@ impl HeightFile {
         Ok(())
     }
 
-    /// Raises the floor to the height of a fresh read, which also covers every lost record.
+    /// Raises the stored height to the height of a fresh read, which also covers every lost record.
     pub async fn record_fresh_height(self: &Arc<Self>, height: Height) -> io::Result<()> {
         self.raise_height(height, Durability::Synced).await?;
-        self.run_blocking(|floor| floor.rewrite_record(true).map(drop))
+        self.run_blocking(|height_file| height_file.rewrite_record(true).map(drop))
             .await
     }
 
@@ -146,8 +146,8 @@ impl HeightFile {
         self: &Arc<Self>,
         operation: fn(&Self) -> io::Result<()>,
     ) -> io::Result<()> {
-        let floor = Arc::clone(self);
-        tokio::task::spawn_blocking(move || operation(&floor)).await?
+        let height_file = Arc::clone(self);
+        tokio::task::spawn_blocking(move || operation(&height_file)).await?
     }
 
     /// Locks a new descriptor, since `flock` does not exclude threads that share one.
@@ -268,15 +268,15 @@ mod tests {
     async fn never_lower_height_with_concurrent_writers() {
         let directory = tempfile::tempdir().unwrap();
         let writers = (0..8).map(|offset| {
-            let floor = HeightFile::open(directory.path(), CLUSTER_ID).unwrap();
+            let height_file = HeightFile::open(directory.path(), CLUSTER_ID).unwrap();
             tokio::spawn(async move {
                 for step in 0..200 {
                     let height = build_height(step * 8 + offset);
-                    floor
+                    height_file
                         .raise_height(height, Durability::Written)
                         .await
                         .unwrap();
-                    assert!(floor.get_height().unwrap() >= height);
+                    assert!(height_file.get_height().unwrap() >= height);
                 }
             })
         });
@@ -289,13 +289,13 @@ mod tests {
     #[tokio::test]
     async fn record_height_while_suspended_process_holds_lock() {
         let directory = tempfile::tempdir().unwrap();
-        let [floor, other] =
+        let [height_file, other] =
             [(); 2].map(|()| HeightFile::open(directory.path(), CLUSTER_ID).unwrap());
-        let lock = File::open(&floor.path).unwrap();
+        let lock = File::open(&height_file.path).unwrap();
         lock.lock().unwrap();
         for (sequence, durability) in [(2, Durability::Written), (10, Durability::Synced)] {
             let height = build_height(sequence);
-            floor.raise_height(height, durability).await.unwrap();
+            height_file.raise_height(height, durability).await.unwrap();
             assert_eq!(other.get_height().unwrap(), height);
         }
         drop(lock);
@@ -306,7 +306,8 @@ mod tests {
                 .await
                 .unwrap();
             assert_eq!(other.get_height().unwrap(), build_height(10));
-            let entries = std::fs::read_dir(floor.path.with_extension("pending-heights")).unwrap();
+            let entries =
+                std::fs::read_dir(height_file.path.with_extension("pending-heights")).unwrap();
             assert_eq!(
                 Vec::from_iter(entries.map(|entry| entry.unwrap().file_name())),
                 expected
@@ -317,17 +318,17 @@ mod tests {
     #[tokio::test]
     async fn refuse_file_with_any_flipped_bit() {
         let directory = tempfile::tempdir().unwrap();
-        let floor = HeightFile::open(directory.path(), CLUSTER_ID).unwrap();
-        floor
+        let height_file = HeightFile::open(directory.path(), CLUSTER_ID).unwrap();
+        height_file
             .raise_height(build_height(7), Durability::Synced)
             .await
             .unwrap();
-        let intact = std::fs::read(&floor.path).unwrap();
+        let intact = std::fs::read(&height_file.path).unwrap();
         for index in 0..intact.len() {
             let mut damaged = intact.clone();
             damaged[index] ^= 1;
-            std::fs::write(&floor.path, damaged).unwrap();
-            let error = floor.get_height().unwrap_err();
+            std::fs::write(&height_file.path, damaged).unwrap();
+            let error = height_file.get_height().unwrap_err();
             assert!(
                 error.to_string().contains(".height"),
                 "byte {index}: {error}"
@@ -364,18 +365,18 @@ mod tests {
     #[tokio::test]
     async fn write_again_before_fsync() {
         let directory = tempfile::tempdir().unwrap();
-        let floor = HeightFile::open(directory.path(), Hash([0; 32])).unwrap();
+        let height_file = HeightFile::open(directory.path(), Hash([0; 32])).unwrap();
         let height = Height::new(1, 0, 7);
-        floor
+        height_file
             .raise_height(height, Durability::Written)
             .await
             .unwrap();
         // The state after a failed writeback and the eviction of its page.
-        floor.file.set_length(0).unwrap();
-        floor
+        height_file.file.set_length(0).unwrap();
+        height_file
             .raise_height(height, Durability::Synced)
             .await
             .unwrap();
-        assert_eq!(floor.get_height().unwrap(), height);
+        assert_eq!(height_file.get_height().unwrap(), height);
     }
 }

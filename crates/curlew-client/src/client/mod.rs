@@ -6,9 +6,9 @@ pub(crate) mod clock;
 pub(crate) mod epoch_starts;
 mod epochs;
 pub(crate) mod failure;
-mod floor;
 mod fresh;
 mod height_file;
+mod minimum_read_height;
 mod pending_heights;
 mod placement;
 mod pool;
@@ -33,7 +33,7 @@ use curlew_types::{
 };
 use epochs::EpochState;
 use failure::{FailureKind, NodeFailure};
-use floor::HeightFloor;
+use minimum_read_height::MinimumReadHeight;
 use parking_lot::Mutex;
 use pool::ConnectionPool;
 pub use read::{ProvenCandidates, Read};
@@ -64,7 +64,7 @@ struct SharedState {
     /// For calls that need a quorum, and so cannot leave a distant node for a nearer one.
     quorum_pool: ConnectionPool,
     state_directory: Arc<Path>,
-    floor: Arc<HeightFloor>,
+    minimum_read_height: Arc<MinimumReadHeight>,
     versions: Mutex<VersionTracker>,
     submits: Arc<SubmitState>,
     reads: Mutex<ReadState>,
@@ -79,15 +79,20 @@ impl Client {
 
     fn open(connector: Connector, state_directory: &Path, needs_height_file: bool) -> Result<Self> {
         let cluster_id = connector.get_cluster().get_file().cluster_id;
-        let floor = HeightFloor::open(state_directory, cluster_id, needs_height_file)?;
+        let minimum_read_height =
+            MinimumReadHeight::open(state_directory, cluster_id, needs_height_file)?;
         connector.get_chain().use_directory_as_cache();
-        Ok(Self::from_parts(connector, state_directory.into(), floor))
+        Ok(Self::from_parts(
+            connector,
+            state_directory.into(),
+            minimum_read_height,
+        ))
     }
 
     fn from_parts(
         connector: Connector,
         state_directory: Arc<Path>,
-        floor: Arc<HeightFloor>,
+        minimum_read_height: Arc<MinimumReadHeight>,
     ) -> Self {
         Self(Arc::new(SharedState {
             pool: ConnectionPool::new(connector.clone().with_own_monitor()),
@@ -97,7 +102,7 @@ impl Client {
                     .with_connect_timeout(fresh::FRESH_READ_TIMEOUT),
             ),
             state_directory,
-            floor,
+            minimum_read_height,
             versions: Mutex::default(),
             submits: connector.streams.get_state(),
             reads: ReadState::new(&connector),
@@ -139,16 +144,16 @@ impl Client {
 
     /// The highest height of any read or receipt, by any process with this `state_directory`.
     pub fn get_minimum_height(&self) -> Result<Height> {
-        Ok(self.0.floor.get_height()?)
+        Ok(self.0.minimum_read_height.get_height()?)
     }
 
     /// How long this client has waited for the syncs of its height file, in total.
     pub(crate) fn get_sync_duration(&self) -> Duration {
-        *self.0.floor.sync_duration.lock()
+        *self.0.minimum_read_height.sync_duration.lock()
     }
 
     pub(crate) async fn sync_receipt_height(&self, height: Height) {
-        self.0.floor.sync_receipt_height(height).await;
+        self.0.minimum_read_height.sync_receipt_height(height).await;
     }
 
     /// Signs `changes` as one request. Each version is the maximum of the clock in microseconds and

@@ -18,7 +18,7 @@ use tonic::{Response, Status};
 
 use super::Client;
 use super::failure::NodeFailure;
-use super::floor::Durability;
+use super::minimum_read_height::Durability;
 use crate::{Error, Result};
 
 /// Limit on a response without a proof. Those are asked of all nodes at once, and tonic reserves
@@ -269,7 +269,7 @@ impl Client {
         })
     }
 
-    /// Runs [`Self::search_nodes`] at or above the height floor, and raises the floor to its result.
+    /// Runs [`Self::search_nodes`] at or above the minimum read height, and raises that to its result.
     async fn run_read<T, F>(
         &self,
         prefix_count: usize,
@@ -279,7 +279,7 @@ impl Client {
         T: Send + 'static,
         F: Future<Output = Result<Read<T>, NodeFailure>> + Send + 'static,
     {
-        let record = self.0.floor.get_record()?;
+        let record = self.0.minimum_read_height.get_record()?;
         let minimum_height = if record.is_complete {
             record.height
         } else {
@@ -297,7 +297,7 @@ impl Client {
             .search_nodes(minimum_height, prefix_count, fetch)
             .await?;
         self.0
-            .floor
+            .minimum_read_height
             .raise_height(read.certificate.get_height(), Durability::Synced)
             .await?;
         Ok(read)

@@ -4,7 +4,7 @@ use curlew_types::{Adoption, Labels, SelectedTable, View};
 use tokio::sync::watch;
 
 use super::Client;
-use super::floor::Durability;
+use super::minimum_read_height::Durability;
 use crate::follower::{Follower, FollowerConfig, FollowerStatus};
 use crate::{Connector, Result};
 
@@ -61,7 +61,7 @@ impl Client {
     async fn receive_adoption(&self, follower: &mut Follower) -> Result<Adoption> {
         let adoption = follower.receive_adoption().await?;
         self.0
-            .floor
+            .minimum_read_height
             .raise_height(adoption.view.get_height(), Durability::Synced)
             .await?;
         Ok(adoption)

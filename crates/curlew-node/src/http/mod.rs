@@ -3,7 +3,6 @@
 mod milestones;
 mod origins;
 mod prometheus;
-mod readiness;
 mod relays;
 mod status;
 
@@ -15,7 +14,7 @@ use axum::middleware::map_response;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, get};
 
-pub(crate) use self::readiness::{check_reads, check_writes};
+use crate::readiness;
 use crate::shared::Shared;
 
 fn serve_asset(content_type: &'static str, body: &'static str) -> MethodRouter<Arc<Shared>> {

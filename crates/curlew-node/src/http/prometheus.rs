@@ -11,8 +11,8 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 
-use super::readiness::{check_reads, check_writes};
 use crate::metrics::{Metrics, read_own_usage};
+use crate::readiness::{check_reads, check_writes};
 use crate::shared::{Shared, StatusSnapshot};
 use crate::voters::{Voters, get_reason_name};
 

@@ -11,9 +11,9 @@ use curlew_types::{Evidence, NodeIndex, ReaderProfile, Selected, SelectedTable};
 use serde_json::{Value, json};
 
 use super::origins::add_origin_fields;
-use super::readiness::{check_reads, check_writes};
 use crate::TableUsage;
 use crate::api::build_node_status;
+use crate::readiness::{check_reads, check_writes};
 use crate::shared::Shared;
 use crate::voters::{Voters, get_own_state_name, get_reason_name, get_voter_state_name};
 

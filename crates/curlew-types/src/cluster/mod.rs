@@ -2,6 +2,7 @@
 
 mod changes;
 mod encoding;
+mod field_checks;
 mod file;
 mod origins;
 mod policy;
@@ -12,13 +13,14 @@ use std::fmt;
 use std::sync::Arc;
 
 pub use changes::FileChange;
+pub(crate) use field_checks::{build_field_error, check_range};
 pub use file::{
     AdministratorSignature, Beacon, CLUSTER_FORMAT_VERSION, ClusterFile, DerCertificate,
     EncryptedShare, NodeInfo, OperatorInfo,
 };
 pub use origins::{DEFAULT_LEASE_S, DEFAULT_ORIGIN_NAME, Labels, MIN_LEASE_S, OriginInfo};
 pub use policy::{Policy, PrefixLengths};
-pub(crate) use validation::{build_field_error, check_node_count, check_range};
+pub(crate) use validation::check_node_count;
 
 use crate::crypto::{ClusterVerifier, SignatureCache};
 use crate::{

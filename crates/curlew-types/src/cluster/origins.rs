@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use curlew_table::{DEFAULT_ORIGIN_ID, OriginId};
 use serde::{Deserialize, Serialize};
 
-use super::validation::{build_field_error, check_range, check_unique};
+use super::field_checks::{build_field_error, check_range, check_unique};
 use super::{Cluster, ClusterFile};
 use crate::{Author, Error, OperatorId, Result};
 

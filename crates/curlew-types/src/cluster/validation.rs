@@ -1,12 +1,12 @@
 //! Checks of a cluster file's fields. Each error names the field and its value.
 
-use std::collections::HashMap;
 use std::fmt::Display;
 use std::net::SocketAddr;
 
+use super::field_checks::{build_field_error, check_range, check_unique};
 use crate::crypto::{ClusterVerifier, bls, ed25519};
 use crate::text::check_version_up_to;
-use crate::{CLUSTER_FORMAT_VERSION, ClusterFile, Error, MAX_NODE_COUNT, PublicKey, Result};
+use crate::{CLUSTER_FORMAT_VERSION, ClusterFile, MAX_NODE_COUNT, PublicKey, Result};
 
 /// The smallest cluster that tolerates one faulty node.
 const MIN_NODE_COUNT: usize = 4;
@@ -14,57 +14,6 @@ const MIN_NODE_COUNT: usize = 4;
 const MAX_ADMINISTRATOR_COUNT: usize = 32;
 /// With its signatures and boot nonces, a file must fit in gRPC's default message limit of 4 MiB.
 const MAX_PLAN_BYTES: usize = 3 << 20;
-
-pub(crate) fn build_field_error(
-    field: impl Display,
-    value: impl Display,
-    expected: impl Display,
-) -> Error {
-    Error::InvalidCluster {
-        field: field.to_string(),
-        value: value.to_string(),
-        expected: expected.to_string(),
-    }
-}
-
-pub(crate) fn check_range<T: PartialOrd + Display>(
-    field: impl Display,
-    value: T,
-    min: T,
-    max: T,
-) -> Result<()> {
-    if min <= value && value <= max {
-        Ok(())
-    } else if min == max {
-        Err(build_field_error(field, value, min))
-    } else {
-        Err(build_field_error(
-            field,
-            value,
-            format_args!("{min} to {max}"),
-        ))
-    }
-}
-
-/// Checks that no two elements of the array `list` have equal `values` in their `member`.
-pub(super) fn check_unique<T: std::hash::Hash + Eq + Display + Copy>(
-    list: &str,
-    member: &str,
-    values: impl ExactSizeIterator<Item = T>,
-) -> Result<()> {
-    let mut indexes = HashMap::with_capacity(values.len());
-    for (index, value) in values.enumerate() {
-        if let Some(first) = indexes.insert(value, index) {
-            let expected = format!("a value different from {list}[{first}]{member}");
-            return Err(build_field_error(
-                format!("{list}[{index}]{member}"),
-                value,
-                expected,
-            ));
-        }
-    }
-    Ok(())
-}
 
 pub(crate) fn check_node_count(node_count: usize) -> Result<()> {
     check_range("nodes.length", node_count, MIN_NODE_COUNT, MAX_NODE_COUNT)

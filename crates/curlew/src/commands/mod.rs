@@ -12,6 +12,7 @@ mod relays;
 mod route;
 mod status;
 mod testnet;
+mod trust;
 mod verify;
 
 use clap::Subcommand;

@@ -5,7 +5,6 @@ use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use clap::Args;
-use curlew_client::ClientConfig;
 use curlew_storage::files;
 use curlew_types::{Cluster, Evidence, Outcome, Receipt};
 use serde::Deserialize;
@@ -14,6 +13,7 @@ use serde_json::json;
 
 use super::origin::describe_control;
 use super::route::{describe_origin, describe_route, format_origin_suffix, format_route};
+use super::trust::TrustArguments;
 use crate::exit::Failure;
 use crate::{GlobalOptions, output};
 
@@ -26,26 +26,6 @@ pub struct VerifyArguments {
     file: PathBuf,
     #[command(flatten)]
     trust: TrustArguments,
-}
-
-#[derive(Args)]
-pub struct TrustArguments {
-    /// The cluster file to trust, instead of the one that --config names
-    #[arg(long, value_name = "FILE")]
-    cluster_file: Option<PathBuf>,
-}
-
-impl TrustArguments {
-    pub fn has_cluster(&self, options: &GlobalOptions) -> bool {
-        self.cluster_file.is_some() || options.config.is_some()
-    }
-
-    pub fn load_cluster(&self, options: &GlobalOptions) -> anyhow::Result<Cluster> {
-        Ok(match &self.cluster_file {
-            Some(path) => files::parse_file("--cluster-file", path, Cluster::from_toml)?,
-            None => ClientConfig::load(options.get_config_path()?)?.load_cluster()?,
-        })
-    }
 }
 
 /// The field that tells the two kinds of file apart.

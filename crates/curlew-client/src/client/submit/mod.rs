@@ -25,7 +25,7 @@ pub use self::timeouts::SUBMIT_TIMEOUT;
 use self::timeouts::compute_size_delay;
 use super::Client;
 use super::clock::Clock;
-use super::floor::Durability;
+use super::minimum_read_height::Durability;
 use crate::{Connector, Error, Result};
 
 /// Most submissions that one client runs at once. It bounds the client's memory.
@@ -129,7 +129,7 @@ impl Client {
                 "this client already runs its maximum of {MAX_SUBMISSION_COUNT} submissions"
             ))
         })?;
-        let known_height = self.0.floor.get_recent_height();
+        let known_height = self.0.minimum_read_height.get_recent_height();
         let (result, receiver) = oneshot::channel();
         let submission = Submission {
             request,
@@ -149,7 +149,11 @@ impl Client {
         }
         // Later reads must include this commit.
         let height = commit.certificate.get_height();
-        (self.0.floor.raise_height(height, Durability::Written)).await?;
+        (self
+            .0
+            .minimum_read_height
+            .raise_height(height, Durability::Written))
+        .await?;
         // A lagging node can answer a repeated or superseded request from an older view. But if no
         // node has the newer one, the cluster may have lost it.
         if height < known_height {

@@ -13,7 +13,7 @@ use curlew_types::{Cluster, ClusterFile, Hash, PublicKey};
 use serde_json::json;
 
 use super::{Report, build_input_error};
-use crate::commands::verify::TrustArguments;
+use crate::commands::trust::TrustArguments;
 use crate::{GlobalOptions, output};
 
 #[derive(Args)]

@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 
 use super::{describe_entry, format_origin_suffix, format_route};
 use crate::commands::archive::{describe_coverage, format_coverage};
-use crate::commands::verify::TrustArguments;
+use crate::commands::trust::TrustArguments;
 use crate::exit::Failure;
 use crate::{GlobalOptions, output};
 

@@ -16,7 +16,7 @@ const MAX_WRITABLE_VIEW_AGE_MS: u64 = 3000;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-pub(super) struct ReadParameters {
+pub(crate) struct ReadParameters {
     max_age_ms: Option<u64>,
 }
 
@@ -78,14 +78,14 @@ fn build_response(result: Result<(), String>) -> (StatusCode, String) {
     }
 }
 
-pub(super) async fn report_read_readiness(
+pub(crate) async fn report_read_readiness(
     State(shared): State<Arc<Shared>>,
     Query(parameters): Query<ReadParameters>,
 ) -> (StatusCode, String) {
     build_response(check_reads(&shared, parameters.max_age_ms))
 }
 
-pub(super) async fn report_write_readiness(
+pub(crate) async fn report_write_readiness(
     State(shared): State<Arc<Shared>>,
 ) -> (StatusCode, String) {
     let status = &shared.get_status().protocol;

@@ -18,7 +18,7 @@ const MAX_RECENT_AGE: Duration = Duration::from_secs(1);
 
 /// The height file, and the heights that it could not store.
 #[derive(Default)]
-pub struct HeightFloor {
+pub struct MinimumReadHeight {
     file: Option<Arc<HeightFile>>,
     /// Whether an error of the file is an error of the call. Otherwise it is a warning.
     is_file_required: bool,
@@ -29,21 +29,21 @@ pub struct HeightFloor {
     warning: StorageWarning,
 }
 
-impl HeightFloor {
+impl MinimumReadHeight {
     pub fn open(
         state_directory: &Path,
         cluster_id: Hash,
         is_file_required: bool,
     ) -> io::Result<Arc<Self>> {
-        let mut floor = Self {
+        let mut minimum_read_height = Self {
             is_file_required,
             ..Self::default()
         };
         match HeightFile::open(state_directory, cluster_id) {
-            Ok(file) => floor.file = Some(file),
-            Err(error) => floor.handle_error(error)?,
+            Ok(file) => minimum_read_height.file = Some(file),
+            Err(error) => minimum_read_height.handle_error(error)?,
         }
-        Ok(Arc::new(floor))
+        Ok(Arc::new(minimum_read_height))
     }
 
     pub fn get_height(&self) -> io::Result<Height> {
@@ -70,7 +70,7 @@ impl HeightFloor {
         })
     }
 
-    /// Makes the floor at least `height`.
+    /// Makes the minimum read height at least `height`.
     pub async fn raise_height(&self, height: Height, durability: Durability) -> io::Result<()> {
         let started_at = (durability == Durability::Synced).then(Instant::now);
         let result =
@@ -88,7 +88,7 @@ impl HeightFloor {
         }
     }
 
-    /// Raises the floor to the height of a fresh read, which also covers every lost record.
+    /// Raises the minimum read height to the height of a fresh read, which also covers every lost record.
     pub async fn record_fresh_height(&self, height: Height) -> io::Result<()> {
         self.store_height(height, |file| file.record_fresh_height(height))
             .await

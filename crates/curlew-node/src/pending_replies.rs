@@ -24,7 +24,7 @@ impl PendingReplies {
         self.0.send((request_ids, result)).ok();
     }
 
-    pub(super) fn receive_reply(&self, deadline: Instant) -> Option<Reply> {
+    pub fn receive_reply(&self, deadline: Instant) -> Option<Reply> {
         self.1.recv_deadline(deadline).ok()
     }
 }

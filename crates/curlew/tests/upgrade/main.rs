@@ -1,6 +1,6 @@
-//! Opens the files that release 0.1.0 wrote in a run of `generate-fixture`.
+//! Opens the files that each release wrote in a run of `generate-fixture`.
 //!
-//! The `expected-*` files of the archive are that release's own answers just before it was killed.
+//! The `expected-*` files of an archive are that release's own answers just before it was killed.
 
 #[path = "../common/mod.rs"]
 mod common;
@@ -11,16 +11,18 @@ mod namespace;
 use std::fs;
 use std::path::PathBuf;
 use std::process::{Child, Command};
+use std::time::Duration;
 
 use common::{PROGRAM, fetch_http, wait_until};
-use curlew_client::{Client, ClientConfig};
+use curlew_archive::ArchiveWriter;
+use curlew_client::{Client, ClientConfig, Writer};
 use curlew_node::NodeConfig;
 use curlew_node::storage::{FileDisk, Storage, StorageOptions};
 use curlew_types::View;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-const ARCHIVE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/upgrade/0.1.0.tar.xz");
+const RELEASES: [&str; 2] = ["0.1.0", "0.4.0"];
 const RELAY_ADDRESS: &str = "127.0.0.1:14012";
 
 struct Fixture {
@@ -29,10 +31,14 @@ struct Fixture {
 }
 
 impl Fixture {
-    fn extract() -> Self {
+    fn extract(release: &str) -> Self {
+        let archive = format!(
+            "{}/tests/upgrade/{release}.tar.xz",
+            env!("CARGO_MANIFEST_DIR")
+        );
         let directory = tempfile::tempdir().unwrap();
         let status = Command::new("tar")
-            .args(["--extract", "--no-same-owner", "--file", ARCHIVE])
+            .args(["--extract", "--no-same-owner", "--file", &archive])
             .current_dir(&directory)
             .status();
         assert!(status.unwrap().success());
@@ -50,8 +56,8 @@ impl Fixture {
         serde_json::from_slice(&fs::read(self.get_path(name)).unwrap()).unwrap()
     }
 
-    fn open_client(&self) -> Client {
-        let config = ClientConfig::load(&self.get_path("client.toml")).unwrap();
+    fn open_client(&self, config_name: &str) -> Client {
+        let config = ClientConfig::load(&self.get_path(config_name)).unwrap();
         Client::from_config(&config, None).unwrap()
     }
 
@@ -109,64 +115,106 @@ impl Drop for Fixture {
 
 #[test]
 fn recover_table_and_pending_vote_from_node_directories() {
-    let fixture = Fixture::extract();
-    let expected = fixture.read_json("expected-node.json");
-    let states = [0, 1, 2, 3].map(|node| {
-        let config = NodeConfig::load(fixture.get_path(&format!("node-{node}.toml"))).unwrap();
-        let cluster = config.load_chain().unwrap().get_newest();
-        let disk = FileDisk::lock(&config.data_directory).unwrap();
-        let (_, state) = Storage::open(disk, &cluster, StorageOptions::new(0)).unwrap();
-        assert!(!state.is_lost && !state.is_sealed, "node {node}");
-        fixture.check_root(state.decided.get_view().unwrap());
-        state
-    });
-    let proposer = &states[expected["proposer"].as_u64().unwrap() as usize];
-    assert_eq!(json!(proposer.decided.get_height()), expected["height"]);
-    assert!(proposer.signed_height > proposer.decided.get_height());
-    assert_eq!(proposer.pending.len(), 1);
+    for fixture in RELEASES.map(Fixture::extract) {
+        let expected = fixture.read_json("expected-node.json");
+        let states = [0, 1, 2, 3].map(|node| {
+            let config = NodeConfig::load(fixture.get_path(&format!("node-{node}.toml"))).unwrap();
+            let cluster = config.load_chain().unwrap().get_newest();
+            let disk = FileDisk::lock(&config.data_directory).unwrap();
+            let (_, state) = Storage::open(disk, &cluster, StorageOptions::new(0)).unwrap();
+            assert!(!state.is_lost && !state.is_sealed, "node {node}");
+            fixture.check_root(state.decided.get_view().unwrap());
+            state
+        });
+        let proposer = &states[expected["proposer"].as_u64().unwrap() as usize];
+        assert_eq!(json!(proposer.decided.get_height()), expected["height"]);
+        assert!(proposer.signed_height > proposer.decided.get_height());
+        assert_eq!(proposer.pending.len(), 1);
+    }
 }
 
 #[test]
 fn keep_heights_of_client_and_relay() {
-    let fixture = Fixture::extract();
-    let client = fixture.open_client();
-    let expected = fixture.read_json("expected-client.json");
-    assert_eq!(
-        json!(client.get_minimum_height().unwrap()),
-        expected["height"]
-    );
+    for fixture in RELEASES.map(Fixture::extract) {
+        let client = fixture.open_client("client.toml");
+        let expected = fixture.read_json("expected-client.json");
+        assert_eq!(
+            json!(client.get_minimum_height().unwrap()),
+            expected["height"]
+        );
 
-    let store = curlew_storage::view_store::ViewStore::open(
-        &fixture.get_path("relay"),
-        client.get_cluster(),
-    )
-    .unwrap();
-    let view = store.get_view().unwrap();
-    let expected = fixture.read_json("expected-relay.json");
-    assert_eq!(json!(view.get_height()), expected["height"]);
-    fixture.check_root(view);
+        let store = curlew_storage::view_store::ViewStore::open(
+            &fixture.get_path("relay"),
+            client.get_cluster(),
+        )
+        .unwrap();
+        let view = store.get_view().unwrap();
+        let expected = fixture.read_json("expected-relay.json");
+        assert_eq!(json!(view.get_height()), expected["height"]);
+        fixture.check_root(view);
+    }
 }
 
 #[test]
 fn verify_backup_receipts_and_cluster_files() {
-    let fixture = Fixture::extract();
-    for name in ["cluster", "epoch-2", "node-0", "client"] {
-        fixture.run_command(&format!("admin check {name}.toml"));
+    for fixture in RELEASES.map(Fixture::extract) {
+        for name in ["cluster", "epoch-2", "node-0", "client"] {
+            fixture.run_command(&format!("admin check {name}.toml"));
+        }
+        for (name, prefix) in [
+            ("receipt-1", "10.1.0.0/16"),
+            ("receipt-2", "2001:db8:1::/48"),
+        ] {
+            let text = fixture.run_command(&format!("verify {name}.json"));
+            assert!(text.contains(prefix), "{text}");
+        }
+        let client = fixture.open_client("client.toml");
+        let view = curlew_admin::read_backup(&fixture.get_path("backup"), client.get_cluster());
+        fixture.check_root(&view.unwrap());
+        fs::remove_dir_all(fixture.get_path("data-0")).unwrap();
+        let [newest, trusted] = ["epoch-2.toml", "cluster.toml"].map(|name| fixture.get_path(name));
+        fs::copy(newest, trusted).unwrap();
+        fixture.run_command("admin restore backup --config node-0.toml");
     }
-    for (name, prefix) in [
-        ("receipt-1", "10.1.0.0/16"),
-        ("receipt-2", "2001:db8:1::/48"),
-    ] {
-        let text = fixture.run_command(&format!("verify {name}.json"));
-        assert!(text.contains(prefix), "{text}");
-    }
-    let client = fixture.open_client();
-    let view = curlew_admin::read_backup(&fixture.get_path("backup"), client.get_cluster());
-    fixture.check_root(&view.unwrap());
-    fs::remove_dir_all(fixture.get_path("data-0")).unwrap();
-    let [newest, trusted] = ["epoch-2.toml", "cluster.toml"].map(|name| fixture.get_path(name));
-    fs::copy(newest, trusted).unwrap();
-    fixture.run_command("admin restore backup --config node-0.toml");
+}
+
+#[test]
+fn keep_archive_gateway_claims_and_undecided_request() {
+    let fixture = Fixture::extract("0.4.0");
+    let client = fixture.open_client("gateway.toml");
+    let writer = ArchiveWriter::open(
+        &fixture.get_path("archive"),
+        client.get_cluster(),
+        Duration::MAX,
+    );
+    fixture.check_root(writer.unwrap().get_view().unwrap());
+    fixture.run_command("verify archive");
+    let history = fixture.run_command("route history 10.2.0.0/16 --archive archive --json");
+    let list_fields = |history: Value| {
+        let changes = history["changes"].as_array().unwrap().iter();
+        let changes =
+            Vec::from_iter(changes.map(|change| [&change["action"], &change["certificate"]]));
+        json!([
+            history["start"],
+            history["end"],
+            history["view_count"],
+            changes
+        ])
+    };
+    assert_eq!(
+        list_fields(serde_json::from_str(&history).unwrap()),
+        list_fields(fixture.read_json("expected-history.json"))
+    );
+
+    let imported_prefix = "10.5.0.0/16".parse().unwrap();
+    let (prefixes, errors) =
+        curlew_bgp::find_replaced_prefixes(&client, &[(imported_prefix, None)].into(), |_| true);
+    assert!(prefixes.contains(&imported_prefix), "{errors:?}");
+
+    let config = ClientConfig::load(&fixture.get_path("undecided.toml")).unwrap();
+    let client = fixture.open_client("undecided.toml");
+    let writer = Writer::open(client, config.load_operator_key().unwrap()).unwrap();
+    assert!(writer.has_undecided_update(&"10.3.0.0/16".parse().unwrap()));
 }
 
 /// The signed cluster files fix the ports, so the processes need a network namespace.
@@ -177,7 +225,13 @@ fn decide_pending_request_and_change_epoch_after_upgrade() {
         return;
     }
     namespace::run_ip("link set lo up");
-    let mut fixture = Fixture::extract();
+    RELEASES
+        .map(Fixture::extract)
+        .into_iter()
+        .for_each(check_upgraded_cluster);
+}
+
+fn check_upgraded_cluster(mut fixture: Fixture) {
     let wait_for_relay = |address: &str, next_hop: &str| {
         wait_until(|| {
             fetch_http(RELAY_ADDRESS, &format!("/v1/lookup/{address}"))
@@ -202,6 +256,7 @@ fn decide_pending_request_and_change_epoch_after_upgrade() {
     fixture.wait_for_success("route withdraw 10.3.0.0/16");
     let expected = fs::read_to_string(fixture.get_path("expected-routes.csv")).unwrap();
     let (last_prefix, _) = expected.lines().last().unwrap().split_once(',').unwrap();
-    let expected = expected.replacen('\n', &format!(",last_prefix: {last_prefix}\n"), 1);
+    let (_, rows) = expected.split_once('\n').unwrap();
+    let expected = format!("prefix,next_hop,metric,last_prefix: {last_prefix}\n{rows}");
     assert_eq!(fixture.run_command("route export"), expected);
 }

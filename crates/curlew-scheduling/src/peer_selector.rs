@@ -11,12 +11,17 @@ use crate::Backoff;
 const PROBE_BACKOFF: Backoff = Backoff::new(COPY_INTERVAL, Duration::from_secs(64));
 /// A failing peer gets a copy after this long, plus 30 round trips.
 const COPY_INTERVAL: Duration = Duration::from_millis(500);
-/// A peer that delays requests again within twice this time gets no probe for this long.
+/// A peer that delays requests again within twice this time gets no probe for this long. It is also
+/// the interval at which the own region is compared with each other one.
 const HOLD_DOWN: Duration = Duration::from_secs(30);
 /// At most one request in this many is a probe.
 const REQUESTS_PER_PROBE: usize = 8;
-/// A peer's backoff is reset whenever it has been the best for this long in total.
+/// A peer's backoff is reset whenever it has been the best for this long in total. Other regions
+/// are probed once the best peer has been slow for this long.
 const STABLE_DURATION: Duration = Duration::from_secs(3);
+/// A sample extends the hedge timeout for this long. Another region's average counts until any peer
+/// has a sample that is this much newer.
+const SAMPLE_LIFETIME: Duration = Duration::from_secs(1);
 /// A sample replaces an average of this age, if it is higher or lower than that average.
 const RISE_DURATION: Duration = Duration::from_millis(100);
 const FALL_DURATION: Duration = Duration::from_millis(500);
@@ -37,8 +42,25 @@ struct Peer {
 pub struct PeerSelector {
     peers: Vec<Peer>,
     min_hedge_timeout: Duration,
+    /// The recent high latency of all peers without their round trips, and the time of its last sample.
+    cluster_latency: Option<(Duration, Duration)>,
+    /// Since when the best peer's average has exceeded `min_hedge_timeout`.
+    slow_since: Option<Duration>,
     selected_at: Duration,
     requests_since_probe: usize,
+}
+
+fn add_sample(average: &mut Option<(Duration, Duration)>, latency: Duration, now: Duration) {
+    let (previous, sampled_at) = average.unwrap_or((latency, now));
+    let duration = match latency > previous {
+        true => RISE_DURATION,
+        false => FALL_DURATION,
+    };
+    let weight = (now.saturating_sub(sampled_at).div_duration_f64(duration)).min(1.0);
+    *average = Some((
+        previous.mul_f64(1.0 - weight) + latency.mul_f64(weight),
+        now,
+    ));
 }
 
 impl PeerSelector {
@@ -61,6 +83,8 @@ impl PeerSelector {
         Self {
             peers: round_trips.into_iter().map(build_peer).collect(),
             min_hedge_timeout,
+            cluster_latency: None,
+            slow_since: None,
             selected_at: Duration::ZERO,
             requests_since_probe: 0,
         }
@@ -82,20 +106,30 @@ impl PeerSelector {
         self.peers.iter().all(|peer| peer.is_failing)
     }
 
-    /// Returns the average, or an estimate for a peer without samples. That of another region is
-    /// high, so that only a probe tries it while some peer is known to work.
+    /// Returns the average, or an estimate for a peer without samples. Another region's average
+    /// expires, and its estimate is high, so that only a recent probe can move requests there.
     pub fn get_latency(&self, peer: usize) -> Duration {
-        let peer = &self.peers[peer];
-        let quarters = if peer.round_trip.is_zero() { 3 } else { 6 };
-        let estimate = || self.min_hedge_timeout * quarters / 4 + peer.round_trip;
-        peer.latency.map_or_else(estimate, |(average, _)| average)
+        let (peer, newest) = (&self.peers[peer], self.cluster_latency.unwrap_or_default());
+        let is_home = peer.round_trip.is_zero();
+        match peer.latency {
+            Some((average, sampled_at)) if is_home || newest.1 < sampled_at + SAMPLE_LIFETIME => {
+                average
+            }
+            _ if is_home => self.min_hedge_timeout * 3 / 4,
+            latency => (newest.0.max(self.min_hedge_timeout * 3 / 2) + peer.round_trip)
+                .max(latency.unwrap_or_default().0),
+        }
     }
 
-    /// Noise must not move requests to another region, so that never ranks as timely.
+    /// Noise must not move requests to another region. So that never ranks as timely, and must be
+    /// clearly faster than both the own region and the longest hedge timeout.
     fn get_rank(&self, peer: usize) -> (bool, Duration, Duration) {
         let latency = self.get_latency(peer);
-        let floor = self.min_hedge_timeout * u32::from(!self.get_round_trip(peer).is_zero());
-        (self.is_failing(peer), latency.max(floor), latency)
+        let rank = match self.get_round_trip(peer).is_zero() {
+            true => latency.min(2 * self.min_hedge_timeout),
+            false => (latency * 6 / 5).max(self.min_hedge_timeout),
+        };
+        (self.is_failing(peer), rank, latency)
     }
 
     /// Returns all peers: the fastest first, and the failing ones last.
@@ -118,12 +152,24 @@ impl PeerSelector {
     }
 
     /// Returns how long a request waits for `peer` before it is also sent to another one.
-    pub fn get_hedge_timeout(&self, peer: usize) -> Duration {
-        let best = self.find_best(|_| true).unwrap_or(peer);
-        let latency = (self.get_latency(best)).saturating_sub(self.get_round_trip(best));
-        // An attacker can inflate the average, so its effect is bounded.
-        let timeout = (latency * 4 / 3).clamp(self.min_hedge_timeout, 2 * self.min_hedge_timeout);
-        timeout + self.get_round_trip(peer)
+    pub fn get_hedge_timeout(&self, peer: usize, now: Duration) -> Duration {
+        self.min_hedge_timeout + self.get_hedge_margin(now) + self.get_round_trip(peer)
+    }
+
+    /// Returns what recent latencies add to `min_hedge_timeout`. An attacker can inflate those, so
+    /// their effect is bounded.
+    pub fn get_hedge_margin(&self, now: Duration) -> Duration {
+        ((self.get_cluster_latency(now) * 7 / 4).saturating_sub(self.min_hedge_timeout))
+            .min(self.min_hedge_timeout)
+    }
+
+    fn get_cluster_latency(&self, now: Duration) -> Duration {
+        let (latency, sampled_at) = self.cluster_latency.unwrap_or_default();
+        latency * u32::from(now < sampled_at + SAMPLE_LIFETIME)
+    }
+
+    pub fn is_cluster_slow(&self, now: Duration) -> bool {
+        self.get_cluster_latency(now) > self.min_hedge_timeout
     }
 
     /// Call this once per request. Returns the eligible peer that the request should probe, if any.
@@ -146,11 +192,19 @@ impl PeerSelector {
         }
         let (latency, round_trip) = (self.get_latency(best), self.get_round_trip(best));
         if latency > self.min_hedge_timeout * 3 / 2 + round_trip {
-            // All peers are slow, so a slow probe proves nothing about its peer.
-            self.reset_backoffs(now);
+            // All peers are slow, so a slow probe proves nothing about a nearer peer.
+            for peer in (self.peers.iter_mut()).filter(|peer| peer.round_trip < round_trip) {
+                peer.backoff.reset();
+                (peer.probe_at, peer.delayed_at) = (peer.probe_at.min(now), None);
+            }
         }
-        // A probe of another region may delay its request, so it must promise a clear gain.
-        let max_round_trip = match latency > self.min_hedge_timeout {
+        self.slow_since =
+            (latency > self.min_hedge_timeout).then(|| self.slow_since.unwrap_or(now));
+        let is_slow = self
+            .slow_since
+            .is_some_and(|time| now >= time + STABLE_DURATION);
+        // A probe of another region may delay its request, so it must promise a lasting, clear gain.
+        let max_round_trip = match is_slow {
             true => latency - self.min_hedge_timeout / 2,
             false => round_trip,
         };
@@ -166,6 +220,8 @@ impl PeerSelector {
         let peer = &mut self.peers[index];
         if peer.is_failing {
             peer.copy_at = now + COPY_INTERVAL + 30 * peer.round_trip;
+        } else if round_trip.is_zero() && !peer.round_trip.is_zero() {
+            peer.probe_at = now + HOLD_DOWN;
         } else {
             peer.probe_at = now + peer.backoff.record_failure();
             // The interval grows fourfold, since each probe may delay a request.
@@ -177,16 +233,12 @@ impl PeerSelector {
 
     pub fn record_latency(&mut self, peer: usize, latency: Duration, now: Duration) {
         let peer = &mut self.peers[peer];
-        let average = peer.latency.map_or(latency, |(average, sampled_at)| {
-            let duration = if latency > average {
-                RISE_DURATION
-            } else {
-                FALL_DURATION
-            };
-            let weight = now.saturating_sub(sampled_at).div_duration_f64(duration);
-            average.mul_f64(1.0 - weight.min(1.0)) + latency.mul_f64(weight.min(1.0))
-        });
-        peer.latency = Some((average, now));
+        add_sample(&mut peer.latency, latency, now);
+        add_sample(
+            &mut self.cluster_latency,
+            latency.saturating_sub(peer.round_trip),
+            now,
+        );
     }
 
     /// Ranks `peer` behind those that answer in time, until its next sample.
@@ -303,11 +355,15 @@ mod tests {
 
     #[test]
     fn bound_hedge_timeout() {
-        for (latency_ms, expected_ms) in [(10, 400), (450, 600), (5000, 800)] {
+        for (latency_ms, expected_ms) in [(10, 400), (400, 700), (5000, 800)] {
             let mut selector = PeerSelector::new([0, 60].map(from_ms), from_ms(400));
             selector.record_failure(1);
             selector.record_latency(0, from_ms(latency_ms), from_ms(1000));
-            assert_eq!(selector.get_hedge_timeout(1), from_ms(expected_ms + 60));
+            assert_eq!(
+                selector.get_hedge_timeout(1, from_ms(1500)),
+                from_ms(expected_ms + 60)
+            );
+            assert_eq!(selector.get_hedge_timeout(1, from_ms(2000)), from_ms(460));
         }
     }
 }

@@ -90,8 +90,9 @@ impl ReadState {
     /// Returns the best node with its hedge timeout, and a node that gets a copy as a probe.
     fn select_nodes(&mut self) -> (NodeIndex, Duration, Option<NodeIndex>) {
         let best = self.selector.rank_peers()[0];
-        let probe = (self.selector).select_probe(|_| true, self.started_at.elapsed());
-        let timeout = self.selector.get_hedge_timeout(best) - self.selector.get_round_trip(best);
+        let now = self.started_at.elapsed();
+        let probe = self.selector.select_probe(|_| true, now);
+        let timeout = FAILOVER_DELAY + self.selector.get_hedge_margin(now);
         (
             self.nodes[best],
             timeout,

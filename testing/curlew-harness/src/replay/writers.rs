@@ -29,7 +29,7 @@ const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 const LOAD_REQUEST_UPDATE_COUNT: usize = 2000;
 const LOAD_CONCURRENCY: usize = 64;
-/// A client opens its five standby streams half a second apart.
+/// A client opens its eight other streams a quarter of a second apart.
 const STANDBY_CONNECT_DURATION: Duration = Duration::from_secs(3);
 /// An attempt that fails sooner has not reached a node, so its immediate retry would only spin.
 const MIN_ROUND_TRIP: Duration = Duration::from_millis(1);

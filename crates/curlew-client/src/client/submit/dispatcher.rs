@@ -23,7 +23,8 @@ use crate::{Connector, Error};
 const BACKLOG_DIVISOR: usize = 8;
 /// A request that two nodes have delayed goes to this many more, since a third delay would break the promise.
 const REPEATED_HEDGE_STREAM_COUNT: usize = 3;
-/// So many of the oldest requests may be hedged without a budget, or one if any is large.
+/// So many of the oldest requests may be hedged without a budget, or one if any is large
+/// or the cluster is slow.
 const FREELY_HEDGED_REQUEST_COUNT: usize = 4;
 /// Nodes without a stream are asked once so many streams, and all that work, have denied a request.
 const MIN_DENIAL_COUNT: usize = 4;
@@ -359,7 +360,7 @@ impl Dispatcher {
         let is_undecided = |index: usize| {
             !denying_nodes.contains(set.streams[index].node)
                 && set
-                    .get_timeout(index)
+                    .get_timeout(index, now)
                     .is_none_or(|time| now < time + HEDGE_TIMEOUT)
         };
         if (MIN_DENIAL_COUNT..=cluster.get_max_faulty_count()).contains(&denying_nodes.len())
@@ -394,7 +395,7 @@ impl Dispatcher {
             is_repeated: false,
         };
         // A refusal does not restart the timer, since each faulty node could refuse just in time.
-        let timeout_at = attempt.started_at + self.set.selector.get_hedge_timeout(index);
+        let timeout_at = attempt.started_at + HEDGE_TIMEOUT + round_trip;
         let hedge_at = *pending.hedge_at.get_or_insert(timeout_at);
         pending.holder_count += 1;
         stream.state.insert_attempt(tag, attempt);
@@ -428,18 +429,20 @@ impl Dispatcher {
             || self.requests.requests[&tag].is_denied_by(stream.node)
     }
 
-    /// Returns up to `max_count` streams for copies: the best ones in regions that lack the request.
+    /// Returns up to `max_count` streams for copies: the best ones in regions that have not had the request.
     fn select_targets(&self, tag: Tag, max_count: usize, now: Instant) -> Vec<StreamIndex> {
         let (set, pending) = (&self.set, &self.requests.requests[&tag]);
-        let (holders, mut targets): (Vec<_>, Vec<_>) =
-            (set.selector.rank_peers().into_iter()).partition(|&index| self.has_tried(index, tag));
+        let (holders, mut targets): (Vec<_>, Vec<_>) = (set.selector.rank_peers().into_iter())
+            .partition(|&index| {
+                self.has_tried(index, tag) || pending.has_failed_at(set.streams[index].node)
+            });
         targets.retain(|&index| {
             set.may_send(
                 index,
                 pending.request.get_author(),
                 set.is_overloaded(index),
                 now,
-            ) && !pending.has_failed_at(set.streams[index].node)
+            )
         });
         let mut regions = Vec::from_iter(holders.iter().map(|&index| set.get_region(index)));
         let mut ranked = Vec::from_iter(targets.into_iter().map(|index| {
@@ -511,7 +514,7 @@ impl Dispatcher {
     /// A timeout cannot tell a faulty node from a stalled cluster, so it moves no requests by itself.
     fn check_streams(&mut self, now: Instant) {
         for index in 0..self.set.streams.len() {
-            let Some(timeout_at) = self.set.get_timeout(index) else {
+            let Some(timeout_at) = self.set.get_timeout(index, now) else {
                 continue;
             };
             self.schedule_sweep(timeout_at.max(now + SWEEP_INTERVAL));
@@ -548,10 +551,17 @@ impl Dispatcher {
     /// Ends, queues and hedges requests, the oldest first.
     fn check_requests(&mut self, now: Instant) {
         let is_outage = self.set.selector.are_all_failing();
+        let margin = self
+            .set
+            .selector
+            .get_hedge_margin(now - self.set.started_at);
         let (mut due_tags, mut next_at) = (Vec::new(), None::<Instant>);
         for (&tag, pending) in &mut self.requests.requests {
             pending.deadline = pending.get_deadline(self.progress_at);
-            let hedge_at = pending.hedge_at.unwrap_or(pending.deadline);
+            let margin = margin * u32::from(!pending.is_hedged);
+            let hedge_at = pending
+                .hedge_at
+                .map_or(pending.deadline, |time| time + margin);
             if now >= pending.deadline.min(hedge_at) || pending.holder_count == 0 || is_outage {
                 due_tags.push(tag);
             }
@@ -561,7 +571,9 @@ impl Dispatcher {
         if let Some(time) = next_at {
             self.schedule_sweep(time.max(now + DELTA / 10));
         }
-        let max_count = match self.requests.max_transfer_delay.is_zero() {
+        // Copies would slow such a cluster further. Probes show whether a node alone is at fault.
+        let is_slow = self.set.selector.is_cluster_slow(now - self.set.started_at);
+        let max_count = match self.requests.max_transfer_delay.is_zero() && !is_slow {
             true => FREELY_HEDGED_REQUEST_COUNT,
             false => 1,
         };
@@ -578,7 +590,7 @@ impl Dispatcher {
                 self.fail_request(tag, now);
             } else if pending.holder_count == 0 {
                 self.requests.enqueue(tag);
-            } else if !is_outage {
+            } else if !is_outage && (!is_slow || oldest_tags.contains(&tag)) {
                 self.hedge_request(tag, oldest_tags.contains(&tag), now);
             }
         }
@@ -594,7 +606,8 @@ impl Dispatcher {
         if !may_be_free && !self.hedge_budget.covers(cost, elapsed) {
             return None;
         }
-        let max_count = if pending.is_hedged {
+        let tried = (0..self.set.streams.len()).filter(|&index| self.has_tried(index, tag));
+        let max_count = if pending.is_hedged || tried.count() > 1 {
             REPEATED_HEDGE_STREAM_COUNT
         } else {
             1
@@ -675,13 +688,15 @@ impl Dispatcher {
         operator: Author,
         now: Instant,
     ) -> Option<StreamIndex> {
-        if now >= self.next_probe_at && (self.set.is_searching || self.set.is_late(best, now)) {
+        if now >= self.next_probe_at
+            && (self.set.searching_since.is_some() || self.set.is_late(best, now))
+        {
             let region = self.set.get_region(best);
             let index = self.set.select_next_probed(operator, now, |set, index| {
                 set.get_region(index) != region && !set.selector.is_failing(index)
             })?;
             // Spreading all requests of a stream that is only slow would add latency and messages.
-            let is_slow = self.set.streams[best].is_forwarding(now);
+            let is_slow = self.set.selector.is_cluster_slow(now - self.set.started_at);
             self.next_probe_at = now
                 + if is_slow {
                     HEDGE_TIMEOUT

@@ -26,7 +26,7 @@ pub struct PendingRequest {
     max_deadline: Instant,
     /// That of the first update: normally the time of signing, which a resubmission does not change.
     version: u64,
-    /// Set by the first transmission.
+    /// Set by the first transmission. The first hedge also waits for the selector's margin.
     pub hedge_at: Option<Instant>,
     pub is_hedged: bool,
     /// A node has refused the request as overloaded.

@@ -13,7 +13,8 @@ use tokio::time::Instant;
 use super::Tag;
 use super::stream_state::{Attempt, StreamState};
 use super::timeouts::{
-    CONNECT_INTERVAL, HEDGE_TIMEOUT, HISTORY_INTERVAL, PROMISED_LATENCY, SWEEP_INTERVAL,
+    CONNECT_INTERVAL, FIRST_CONNECT_INTERVAL, HEDGE_TIMEOUT, HISTORY_INTERVAL, PROMISED_LATENCY,
+    SWEEP_INTERVAL,
 };
 use crate::Connector;
 use crate::client::failure::{FailureKind, FailureTally, NodeFailure};
@@ -65,8 +66,8 @@ pub struct StreamSet {
     /// The nodes without a stream. The initial order is random, which spreads clients evenly.
     unused_nodes: VecDeque<NodeIndex>,
     next_connect_at: Instant,
-    /// The best stream has been demoted, and no other is known to commit.
-    pub is_searching: bool,
+    /// When the best stream was demoted, unless a later request has committed.
+    pub searching_since: Option<Instant>,
     rng: SmallRng,
 }
 
@@ -79,7 +80,7 @@ impl StreamSet {
             started_at: now,
             unused_nodes: VecDeque::new(),
             next_connect_at: now + CONNECT_INTERVAL,
-            is_searching: false,
+            searching_since: None,
             rng: SmallRng::from_rng(rng),
         };
         set.assign_nodes(&[], now);
@@ -129,12 +130,17 @@ impl StreamSet {
     }
 
     /// Returns the time from which the stream's oldest unanswered request is late.
-    pub fn get_timeout(&self, index: StreamIndex) -> Option<Instant> {
-        Some(self.streams[index].state.get_oldest_start()? + self.selector.get_hedge_timeout(index))
+    pub fn get_timeout(&self, index: StreamIndex, now: Instant) -> Option<Instant> {
+        Some(
+            self.streams[index].state.get_oldest_start()?
+                + self
+                    .selector
+                    .get_hedge_timeout(index, now - self.started_at),
+        )
     }
 
     pub fn is_late(&self, index: StreamIndex, now: Instant) -> bool {
-        self.get_timeout(index).is_some_and(|time| now >= time)
+        self.get_timeout(index, now).is_some_and(|time| now >= time)
     }
 
     /// Whether the stream can take a request of `operator`. One that `is_retry` was refused as
@@ -208,7 +214,8 @@ impl StreamSet {
         let is_sample = attempt.is_first || (has_won && !selector.is_failing(index));
         if is_sample && is_applied && attempt.sent_at >= stream.failed_at {
             selector.record_latency(index, latency, now - self.started_at);
-            self.is_searching = false;
+            self.searching_since
+                .take_if(|time| attempt.sent_at >= *time);
         }
         if selector.is_failing(index) && !stream.state.is_draining {
             match selector.are_all_failing() {
@@ -292,13 +299,9 @@ impl StreamSet {
     pub fn record_delay(&mut self, index: StreamIndex, is_proven: bool, now: Instant) {
         if !self.selector.is_failing(index) {
             self.streams[index].failed_at = now;
-            let has_committed = |(other, stream): (_, &Stream)| {
-                other != index
-                    && stream.receipt_at > stream.opened_at
-                    && now < stream.receipt_at + HEDGE_TIMEOUT
-            };
-            self.is_searching |= self.selector.find_best(|_| true) == Some(index)
-                && !self.streams.iter().enumerate().any(has_committed);
+            if self.selector.find_best(|_| true) == Some(index) {
+                self.searching_since = Some(now);
+            }
             let is_neighbor =
                 |&other: &usize| other != index && self.get_region(other) == self.get_region(index);
             let neighbors = Vec::from_iter((0..self.streams.len()).filter(is_neighbor));
@@ -352,7 +355,12 @@ impl StreamSet {
             .then(|| self.find_next_connection(now))?
             .filter(|(due_at, _)| now >= *due_at)?;
         // Random, so that the clients of a failed node do not reconnect together.
-        self.next_connect_at = now + CONNECT_INTERVAL + DELTA.mul_f64(self.rng.random());
+        self.next_connect_at = now
+            + DELTA.mul_f64(self.rng.random())
+            + match self.streams[index].phase {
+                Phase::Unused => FIRST_CONNECT_INTERVAL,
+                _ => CONNECT_INTERVAL,
+            };
         Some(index)
     }
 

@@ -9,8 +9,8 @@ use curlew_rpc::tls::ClientAuthority;
 use curlew_table::Update;
 use curlew_types::genesis::{Spec, generate_cluster};
 use curlew_types::{Height, NodeIndex, WireRequest, sign_request};
-use rand::SeedableRng;
-use rand::rngs::StdRng;
+use rand::rngs::{SmallRng, StdRng};
+use rand::{RngExt, SeedableRng};
 use tokio::time::Instant;
 use tonic::{Code, Status};
 
@@ -138,10 +138,11 @@ impl Run {
         // An event without a reaction completes the handshakes.
         let mut events = BTreeMap::<(u64, StreamIndex, Tag), Option<Reaction>>::new();
         let mut streams = HashMap::<StreamIndex, (u64, usize, NodeIndex)>::new();
-        let (mut used_indexes, mut deadline) = (HashSet::new(), None);
+        let mut used_indexes = HashSet::new();
         let (mut sent_tags, mut censored) = (HashSet::new(), HashMap::<Tag, Vec<_>>::new());
-        for time_ms in 0..duration_ms + 3400 {
-            let now = start + Duration::from_millis(time_ms);
+        let mut next_ms = 0;
+        while next_ms < duration_ms + 3400 {
+            let (time_ms, now) = (next_ms, start + Duration::from_millis(next_ms));
             while time_ms < duration_ms && run.submitted_ms.len() as u64 * 1000 <= time_ms * rate {
                 dispatcher.submit_request(
                     run.submitted_ms.len() as Tag,
@@ -150,7 +151,6 @@ impl Run {
                     now,
                 );
                 run.submitted_ms.push(time_ms);
-                deadline = Some(now);
             }
             while let Some(entry) = events
                 .first_entry()
@@ -159,7 +159,6 @@ impl Run {
                 let ((_, index, tag), reaction) = entry.remove_entry();
                 let (_, open_count, node) = streams.get_mut(&index).unwrap();
                 *open_count -= usize::from(reaction.is_some());
-                deadline = Some(now);
                 let is_draining = matches!(reaction, Some(CommitAndDrain | RefuseAndDrain));
                 dispatcher.handle_credit(index, 24_750, is_draining, now);
                 let build_failure = |kind| NodeFailure::new(kind, "refusal");
@@ -183,9 +182,6 @@ impl Run {
                         run.results.entry(tag).or_insert((time_ms, Ok(*node)));
                     }
                 }
-            }
-            if deadline.is_none_or(|deadline| now < deadline) {
-                continue;
             }
             let mut commands = VecDeque::from(dispatcher.poll_commands(now));
             while let Some(command) = commands.pop_front() {
@@ -261,8 +257,16 @@ impl Run {
                     }
                 }
             }
-            deadline = dispatcher.get_deadline(now);
+            let deadline = dispatcher.get_deadline(now);
             assert!(deadline.is_none_or(|deadline| deadline > now));
+            let submission_ms = (run.submitted_ms.len() as u64 * 1000).div_ceil(rate);
+            let due_times_ms = [
+                deadline.map(|time| (time - start).as_nanos().div_ceil(1_000_000) as u64),
+                events.keys().next().map(|key| key.0),
+                (submission_ms < duration_ms).then_some(submission_ms),
+            ];
+            next_ms = (due_times_ms.into_iter().flatten().min())
+                .map_or(u64::MAX, |due_ms| due_ms.max(time_ms + 1));
         }
         assert_eq!(run.results.len(), run.submitted_ms.len(), "{}", run.name);
         assert!(used_indexes.len() <= 9);
@@ -349,6 +353,82 @@ fn send_each_request_once_and_spread_clients_over_region() {
     );
 }
 
+/// Returns a value below `limit` that depends only on `inputs`.
+fn sample_below(limit: u64, inputs: [u64; 3]) -> u64 {
+    let seed = (inputs.iter()).fold(0_u64, |seed, input| seed.wrapping_mul(1 << 20) ^ input);
+    SmallRng::seed_from_u64(seed).random_range(0..limit)
+}
+
+/// The delay of a busy cluster: a median of 290 ms, and over 400 ms for one request in 20. It varies
+/// by view, by node and by request.
+fn sample_busy_delay_ms(sent: Transmission, seed: u64) -> u64 {
+    let sample_part = |kind: u64, key: u64, inverse_probability: u64| {
+        let is_outlier = sample_below(inverse_probability, [seed, 2 * kind, key]) == 0;
+        sample_below(if is_outlier { 200 } else { 45 }, [seed, 2 * kind + 1, key])
+    };
+    let node_key = sent.time_ms / 100 * 128 + u64::from(sent.node);
+    sample_part(0, sent.time_ms / 200, 16)
+        + sample_part(1, node_key, 25)
+        + sample_part(2, sent.tag, 25)
+}
+
+/// The `limits` are per 1,000 requests of `period_ms`, over 200 clients of 20 requests/s: for those
+/// that go to another region first, and for copies.
+#[track_caller]
+fn check_failover_rates(
+    period_ms: Range<u64>,
+    limits: [usize; 2],
+    get_delay_ms: impl Fn(Transmission, u64) -> u64,
+) {
+    let (mut request_count, mut counts) = (0, [0; 2]);
+    for seed in 0..200 {
+        let react = |sent| Commit(get_delay_ms(sent, seed));
+        let run = Run::simulate(seed as usize % 2, seed, 20, period_ms.end, react);
+        request_count += run.list_results(period_ms.clone()).len();
+        for sent in (run.transmissions.iter()).filter(|sent| period_ms.contains(&sent.time_ms)) {
+            counts[usize::from(sent.is_copy)] += usize::from(sent.is_copy || !sent.is_home());
+        }
+    }
+    let rates = counts.map(|count| (1000 * count).div_ceil(request_count));
+    assert!(rates[0] <= limits[0] && rates[1] <= limits[1], "{rates:?}");
+}
+
+#[test]
+fn stay_in_region_of_busy_cluster() {
+    check_failover_rates(0..30_000, [1, 1], sample_busy_delay_ms);
+}
+
+#[test]
+fn stay_in_region_while_load_step_delays_all_nodes() {
+    // The latency rises to 800 ms within a second, and is back two seconds later.
+    let get_delay_ms = |sent: Transmission, seed| {
+        let step_ms = (sent.time_ms / 2).min(3000_u64.saturating_sub(sent.time_ms) / 4);
+        sample_busy_delay_ms(sent, seed) + step_ms * sample_below(3, [seed, 9, sent.tag]).min(1)
+    };
+    check_failover_rates(0..3000, [20, 80], get_delay_ms);
+    check_failover_rates(3000..10_000, [1, 1], get_delay_ms);
+}
+
+#[test]
+fn stay_in_region_of_saturated_cluster() {
+    // The latency rises to 1 to 2.5 s, and differs among the nodes.
+    // That allows a probe per hedge timeout, and the free copies.
+    check_failover_rates(0..10_000, [130, 160], |sent, seed| {
+        let node_ms = sample_below(
+            1000,
+            [seed, 8, sent.time_ms / 500 * 128 + u64::from(sent.node)],
+        );
+        (800 + node_ms + sample_below(500, [seed, 9, sent.tag])) * sent.time_ms.min(2000) / 2000
+    });
+}
+
+#[test]
+fn stay_in_region_of_slow_cluster() {
+    check_failover_rates(0..30_000, [20, 20], |sent, seed| {
+        100 + 2 * sample_busy_delay_ms(sent, seed)
+    });
+}
+
 #[test]
 fn leave_failed_home_region_and_return_after_heal() {
     for outage in OUTAGES {
@@ -393,13 +473,11 @@ fn bound_delay_by_faulty_home_region() {
 }
 
 #[test]
-fn keep_promise_beside_nodes_that_refuse_late_or_delay_some_requests() {
-    check_attacks(&[4, 9, 10], [1700, 405]);
-    check_attacks(&[5], [1500, 700]);
+fn keep_promise_beside_nodes_that_delay_some_requests() {
+    check_attacks(&[5], [1500, 500]);
 }
 
 #[test]
-#[should_panic(expected = "p100 is 1")]
 fn bound_delay_by_nodes_that_refuse_late_or_ignore_some_requests() {
     check_attacks(&[4, 9, 10], [1500, 405]);
 }
@@ -537,8 +615,7 @@ fn add_little_load_and_no_connection_while_latency_varies_around_timeout() {
     let react = |sent: Transmission| Commit(130 + sent.time_ms / 100 * 37 % 200);
     for (run, rate) in simulate_fault(13_000, react) {
         run.check_latency(0..13_000, 100, 800);
-        // The requests of one second, an eighth of the others, and the free hedges.
-        run.check_extra_transmissions(rate + 9 * rate / 8 + 9 * 5);
+        run.check_extra_transmissions(rate + 72);
         assert!(run.reconnected_ms.is_empty(), "{}", run.name);
     }
 }

@@ -12,6 +12,8 @@ pub const SWEEP_INTERVAL: Duration = DELTA.checked_div(2).unwrap();
 pub const OVERLOAD_PAUSE: Duration = DELTA.saturating_mul(5);
 /// The shortest interval between two connections, apart from each stream's first one.
 pub const CONNECT_INTERVAL: Duration = DELTA.saturating_mul(5);
+/// The shortest interval between the first connections of streams that no request waits for.
+pub const FIRST_CONNECT_INTERVAL: Duration = DELTA.saturating_mul(2);
 /// The latency that the cluster promises.
 pub const PROMISED_LATENCY: Duration = DELTA.saturating_mul(20);
 /// Default limit on one submission: a node's own limit of 3 s, and a round trip.

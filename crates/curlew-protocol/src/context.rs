@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_types::{Cluster, NodeIndex, NodeSet, Signer, TermCertificate, WireTermCertificate};
+use curlew_types::{
+    Cluster, Height, NodeIndex, NodeSet, Signer, TermCertificate, WireTermCertificate,
+};
 use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
 
@@ -11,6 +13,31 @@ use crate::interface::{Counters, Now, ReplicaConfig};
 use crate::misbehavior::Penalties;
 use crate::outbox::{Effect, Outbox};
 use crate::tuning::DELTA;
+
+/// A term has two nodes that may propose: the primary in the even ranges of sequences, and the backup
+/// in the odd ones. The one that does not own the current range is the standby.
+pub(crate) struct Term {
+    pub certificate: TermCertificate,
+    pub primary: NodeIndex,
+    pub backup: Option<NodeIndex>,
+    /// The range that this node follows. It never decreases.
+    pub range: u32,
+}
+
+impl Term {
+    pub fn new(certificate: TermCertificate, cluster: &Cluster) -> Self {
+        Self {
+            primary: certificate.get_proposer(cluster),
+            backup: certificate.get_backup(cluster),
+            range: 0,
+            certificate,
+        }
+    }
+
+    pub fn get_owner(&self, range: u32) -> Option<NodeIndex> {
+        [Some(self.primary), self.backup][range as usize % 2]
+    }
+}
 
 pub(crate) struct Context {
     pub cluster: Arc<Cluster>,
@@ -20,8 +47,8 @@ pub(crate) struct Context {
     /// The monotonic time of the event.
     pub now: Duration,
     pub unix_us: u64,
-    /// The current term's certificate and proposer; term 0 has neither. Only the pacemaker sets it.
-    pub term: Option<(TermCertificate, NodeIndex)>,
+    /// `None` in term 0. Only the pacemaker changes it.
+    pub term: Option<Term>,
     /// The current bound on a one-way delay. Only the pacemaker sets it.
     pub delay_bound: Duration,
     /// The peers of the last `Event::Congested` for stream messages, and those for any messages.
@@ -59,7 +86,7 @@ impl Context {
             rng: &mut self.rng,
             now: self.now,
             unix_us: self.unix_us,
-            term_certificate: self.term.as_ref().map(|(certificate, _)| certificate),
+            term_certificate: self.term.as_ref().map(|term| &term.certificate),
             outputs: &mut self.outbox.queue,
         }
     }
@@ -75,15 +102,29 @@ impl Context {
     }
 
     pub fn get_term(&self) -> u64 {
-        (self.term.as_ref()).map_or(0, |(certificate, _)| certificate.get_term())
+        (self.term.as_ref()).map_or(0, |term| term.certificate.get_term())
     }
 
     pub fn get_term_certificate(&self) -> Option<WireTermCertificate> {
-        (self.term.as_ref()).map(|(certificate, _)| certificate.to_wire())
+        (self.term.as_ref()).map(|term| term.certificate.to_wire())
+    }
+
+    pub fn get_range(&self) -> u32 {
+        self.term.as_ref().map_or(0, |term| term.range)
+    }
+
+    /// Returns the height below the first proposal of the current range.
+    pub fn get_range_start(&self) -> Height {
+        let sequence = u64::from(self.get_range()) << u32::BITS;
+        Height::new(self.cluster.get_epoch(), self.get_term(), sequence)
     }
 
     pub fn get_proposer(&self) -> Option<NodeIndex> {
-        self.term.as_ref().map(|(_, proposer)| *proposer)
+        self.term.as_ref()?.get_owner(self.get_range())
+    }
+
+    pub fn get_standby(&self) -> Option<NodeIndex> {
+        self.term.as_ref()?.get_owner(self.get_range() ^ 1)
     }
 
     pub fn get_other_nodes(&self) -> NodeSet {

@@ -162,6 +162,8 @@ pub struct Status {
     pub signed_height: Height,
     pub term: u64,
     pub proposer: Option<NodeIndex>,
+    /// The node that takes over if the proposer falls silent.
+    pub standby: Option<NodeIndex>,
     /// Why this node currently complains about the proposer.
     pub complaint: Option<&'static str>,
     /// Peers whose direct link is up.
@@ -219,6 +221,8 @@ pub struct Counters {
     pub nack_count: u64,
     pub adoption_count: u64,
     pub term_change_count: u64,
+    /// Changes of the proposer within a term.
+    pub takeover_count: u64,
     /// Requests that have entered this node's lane.
     pub announced_request_count: u64,
     pub bypassed_message_count: u64,

@@ -22,6 +22,9 @@ pub const KEEP_ALIVE_INTERVAL: Duration = DELTA;
 /// Interval between proposals without requests, which keep the certified age fresh. A node also
 /// verifies a certificate that no request waits for only this often.
 pub const IDLE_INTERVAL: Duration = multiply_delta(2.5);
+/// After this long without a message from the proposer, the standby takes over. The other nodes
+/// follow it after three quarters of that. The proposer sends something every half `KEEP_ALIVE_INTERVAL`.
+pub const TAKEOVER_TIMEOUT: Duration = multiply_delta(0.8);
 /// After this long without a message from the proposer, a node complains and bypasses the link.
 pub const SILENCE_TIMEOUT: Duration = multiply_delta(2.5);
 /// A node complains after this long without a new certificate.

@@ -83,15 +83,24 @@ impl ProposalChain {
         &self.batches
     }
 
-    /// Returns whether a proposal with `parent` extends the tip or starts again from the base.
+    /// Returns whether a proposal with `parent` extends an entry or starts again from the base.
     pub fn can_build_on(&self, parent: Height) -> bool {
-        parent == self.get_tip_height() || parent <= self.base_height
+        parent <= self.base_height
+            || (self.entries.iter().rev()).any(|entry| entry.header.height == parent)
     }
 
-    /// Drops all entries.
-    pub(crate) fn clear(&mut self) {
-        self.entries.clear();
-        self.batches.clear();
+    /// Iterates over the batches that the entries above `height` have added.
+    pub fn iter_batches_above(&self, height: Height) -> impl Iterator<Item = &Batch> {
+        let entries = (self.entries.iter().rev()).take_while(|entry| entry.header.height > height);
+        (self.batches.values().rev()).take(entries.map(|entry| entry.batch_count).sum())
+    }
+
+    /// Drops the entries above `height`.
+    pub(crate) fn truncate(&mut self, height: Height) {
+        while let Some(entry) = (self.entries).pop_back_if(|entry| entry.header.height > height) {
+            self.batches
+                .truncate(self.batches.len() - entry.batch_count);
+        }
     }
 
     /// Joins `batches` into the tip. `get_header` receives the resulting root.
@@ -139,7 +148,7 @@ impl ProposalChain {
         self.base_table = view.get_table().clone();
         let Some((index, batch_count)) = self.find_entry(view.get_certificate().get_header())
         else {
-            self.clear();
+            self.truncate(Height::default());
             return None;
         };
         self.entries.drain(..=index);

@@ -131,8 +131,9 @@ impl Safety {
         (self.acceptor.get_pending().get(id)).or_else(|| self.chain.get_batches().get(id))
     }
 
-    pub fn clear_chain(&mut self) {
-        self.chain.clear();
+    /// Drops the chain's tables above `height`.
+    pub fn truncate_chain(&mut self, height: Height) {
+        self.chain.truncate(height);
     }
 
     /// See [`ProposalChain::append_batches`].

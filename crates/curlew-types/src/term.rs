@@ -102,12 +102,21 @@ impl TermCertificate {
     /// The signature's hash selects one of the term's candidates.
     pub fn get_proposer(&self, cluster: &Cluster) -> NodeIndex {
         let nodes = Candidates::from_term(cluster, self.0.term).get_nodes(cluster);
+        self.draw_node(nodes, 0).expect("no region is empty")
+    }
+
+    /// It also selects the proposer's backup among the other nodes of that region, if there are any.
+    pub fn get_backup(&self, cluster: &Cluster) -> Option<NodeIndex> {
+        let proposer = self.get_proposer(cluster);
+        let nodes = cluster.get_region_nodes(cluster.get_region(proposer));
+        self.draw_node(nodes - NodeSet::from_node(proposer), 8)
+    }
+
+    /// Uses the eight bytes of the hash from `offset` on.
+    fn draw_node(&self, nodes: NodeSet, offset: usize) -> Option<NodeIndex> {
         let hash = Hash::compute(&self.0.signature.0);
-        let random = u64::from_le_bytes(std::array::from_fn(|index| hash.0[index]));
-        nodes
-            .iter()
-            .nth((random % nodes.len() as u64) as usize)
-            .expect("the index is below the region's size")
+        let random = u64::from_le_bytes(std::array::from_fn(|index| hash.0[offset + index]));
+        (nodes.iter()).nth(random.checked_rem(nodes.len() as u64)? as usize)
     }
 }
 

@@ -310,15 +310,28 @@ impl Simulator {
             .filter(|view| view.get_height().epoch == self.keys.cluster.get_epoch())
     }
 
-    /// Returns the highest term of any running honest node, and its proposer.
+    /// Returns the highest term of any running honest node, and the proposer that most follow in it.
     pub fn get_term_and_proposer(&self) -> Option<(u64, NodeIndex)> {
-        let statuses = self
-            .get_honest_nodes()
-            .iter()
-            .filter_map(|node| self.get_status(node));
-        statuses
-            .filter_map(|status| Some((status.term, status.proposer?)))
-            .max()
+        let mut counts = BTreeMap::<_, usize>::new();
+        for status in (self.get_honest_nodes().iter()).filter_map(|node| self.get_status(node)) {
+            if let Some(proposer) = status.proposer {
+                *counts.entry((status.term, proposer)).or_default() += 1;
+            }
+        }
+        let (newest, _) = (counts.into_iter()).max_by_key(|((term, _), count)| (*term, *count))?;
+        Some(newest)
+    }
+
+    /// Returns that proposer together with its standby, if it has one. Only an election replaces both.
+    pub fn get_proposer_pair(&self) -> NodeSet {
+        let term = self.get_term_and_proposer().map(|(term, _)| term);
+        let status = (self.get_honest_nodes().iter())
+            .filter_map(|node| self.get_status(node))
+            .find(|status| Some(status.term) == term);
+        (status.into_iter())
+            .flat_map(|status| [status.proposer, status.standby])
+            .flatten()
+            .collect()
     }
 
     pub fn get_highest_sent_vote(&self, node: NodeIndex) -> Option<Height> {

@@ -101,6 +101,7 @@ fn register_status_counters(registry: &mut Registry, snapshot: &StatusSnapshot) 
         ("nacks", "Proposals refused", totals.nack_count),
         ("adoptions", "Decided views adopted", totals.adoption_count),
         ("term_changes", "Terms entered", totals.term_change_count),
+        ("takeovers", "Changes of the proposer within a term", totals.takeover_count),
         ("escalated_requests", "Requests that took the node's lane", totals.announced_request_count),
         ("relayed_messages", "Messages routed around a cut link", totals.bypassed_message_count),
         ("wide_area_catch_up_bytes", "Catch-up bytes sent to other regions", totals.wide_area_catch_up_bytes),

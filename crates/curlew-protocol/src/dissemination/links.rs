@@ -214,7 +214,7 @@ impl Links {
     /// Makes a heartbeat with a probe due on each link that has had none recently.
     pub fn request_reports(&mut self, now: Duration) {
         for link in &mut self.links {
-            link.is_probe_due = now >= link.probed_at + HEARTBEAT_INTERVAL / 2;
+            link.is_probe_due |= now >= link.probed_at + HEARTBEAT_INTERVAL / 2;
         }
     }
 
@@ -239,6 +239,13 @@ impl Links {
 
     pub fn mark_down(&mut self, peer: NodeIndex) {
         self.peers.remove(peer);
+    }
+
+    /// Makes a heartbeat due on every link that is up.
+    pub fn request_heartbeats(&mut self) {
+        for peer in self.peers.iter() {
+            self.links[usize::from(peer)].is_probe_due = true;
+        }
     }
 
     /// Declares that `peer` currently sends to this node several times per `SILENCE_TIMEOUT`.

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use curlew_safety::Safety;
 use curlew_scheduling::TokenBucket;
-use curlew_types::Height;
+use curlew_types::{Height, NodeSet};
 
 use self::aggregation::Aggregation;
 use self::fetching::Fetcher;
@@ -33,10 +33,8 @@ pub(crate) struct Dissemination {
     pub links: Links,
     pub proposals: ProposalStore,
     pub aggregation: Aggregation,
-    /// `Some` if this node is the proposer of a term that it entered since it started.
+    /// `Some` if this process has begun the current range.
     pub proposer: Option<Proposer>,
-    /// The arrival of the last new proposal or keep-alive of the current term.
-    pub proposer_heard_at: Option<Duration>,
     fetcher: Fetcher,
     /// Admits twice as many proposals as an honest proposer sends.
     proposal_rate: TokenBucket,
@@ -57,7 +55,6 @@ impl Dissemination {
             links: Links::new(cluster.clone(), context.node, context.now, &mut context.rng),
             proposals: ProposalStore::default(),
             proposer: None,
-            proposer_heard_at: None,
             fetcher: Fetcher::default(),
             proposal_rate: TokenBucket::new(proposals_per_second as usize, MAX_PROPOSAL_COUNT),
             forwarding_buckets: vec![
@@ -71,12 +68,25 @@ impl Dissemination {
         }
     }
 
-    pub fn enter_term(&mut self, context: &Context) {
-        self.proposer =
-            (context.get_proposer() == Some(context.node)).then(|| Proposer::new(context));
-        self.proposer_heard_at = None;
+    /// Follows a new proposer. If that is this node, `parent` is the height on which it builds.
+    pub fn change_proposer(&mut self, context: &Context, parent: Option<Height>) {
+        // A takeover keeps the aggregators, since new ones cost three times as much until they are proven.
+        let stored = parent.and_then(|parent| self.proposals.get(parent));
+        let aggregators = stored.map_or(NodeSet::default(), |stored| stored.signed.aggregators);
+        self.proposer = parent.map(|parent| Proposer::new(context, parent, aggregators));
         self.fetcher = Fetcher::default();
         self.next_nack_at = context.now;
+    }
+
+    /// Returns the height of the highest stored proposal.
+    pub fn get_newest_height(&self) -> Height {
+        (self.proposals.get_newest())
+            .map_or(Height::default(), |stored| stored.signed.header.height)
+    }
+
+    /// Returns when that proposal arrived.
+    pub fn get_newest_arrival(&self) -> Duration {
+        (self.proposals.get_newest()).map_or(Duration::ZERO, |stored| stored.received_at)
     }
 
     pub fn poll(&mut self, context: &Context, safety: &Safety) {

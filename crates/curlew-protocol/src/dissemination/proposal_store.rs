@@ -79,6 +79,10 @@ impl ProposalStore {
         self.0.remove(&height);
     }
 
+    pub fn remove_above(&mut self, height: Height) {
+        self.0.retain(|stored_height, _| *stored_height <= height);
+    }
+
     pub(super) fn remove_expired(&mut self, context: &Context, decided_height: Height) {
         while let Some(first) = self.0.first_entry()
             && *first.key() <= decided_height

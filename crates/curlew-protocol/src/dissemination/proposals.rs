@@ -9,7 +9,9 @@ use super::Dissemination;
 use super::proposal_store::StoredProposal;
 use crate::context::Context;
 use crate::mempool::{Batch, BatchStore};
-use crate::message::{BatchBody, BatchId, MAX_LIST_LENGTH, Message, Proposal, is_direct_height};
+use crate::message::{
+    BatchBody, BatchId, MAX_LIST_LENGTH, Message, Proposal, get_range, is_direct_height,
+};
 use crate::misbehavior::{Misbehavior, check_author, check_format};
 use crate::tuning::{MAX_BATCH_BYTES, MAX_REGION_AGGREGATOR_COUNT};
 
@@ -141,8 +143,8 @@ impl Dissemination {
         (context.outbox).multicast(recipients - suppliers, Message::Proposal(proposal.clone()));
         if is_direct_height(header.height) {
             // The recipients' copies wait behind the bodies, and a long queue must not look like silence.
-            let term = header.height.term;
-            (context.outbox).multicast(recipients, Message::KeepAlive { term });
+            let (term, range) = (context.get_term(), context.get_range());
+            (context.outbox).multicast(recipients, Message::KeepAlive { term, range });
             proposal.is_for_region = false;
             (context.outbox).multicast(
                 context.get_other_nodes() - recipients,
@@ -185,6 +187,7 @@ impl Dissemination {
         }
     }
 
+    /// Returns whether the proposal is new, and of the current range.
     pub fn handle_proposal(
         &mut self,
         context: &mut Context,
@@ -192,7 +195,7 @@ impl Dissemination {
         store: &mut BatchStore,
         sender: NodeIndex,
         mut proposal: Box<Proposal>,
-    ) -> Result<(), Misbehavior> {
+    ) -> Result<bool, Misbehavior> {
         let (signed, batch_ids) = (&proposal.signed, &proposal.batch_ids);
         let height = signed.header.height;
         check_format(
@@ -201,14 +204,15 @@ impl Dissemination {
                 && compute_batch_hash(batch_ids.iter().copied()) == signed.batch_hash,
             "a proposal has too many batches, or batch_ids does not match batch_hash",
         )?;
+        let is_heard = self.proposals.get(height).is_none() && height > context.get_range_start();
         match self.proposals.get(height) {
             Some(stored) if stored.signed != *signed => {
-                return report_equivocation(context, &stored.signed, signed);
+                return report_equivocation(context, &stored.signed, signed).map(|()| false);
             }
             Some(_) => {}
             None => {
                 if !self.check_new_proposal(context, safety, signed)? {
-                    return Ok(());
+                    return Ok(false);
                 }
                 for id in batch_ids {
                     if let Some(batch) = safety.get_undecided_batch(id) {
@@ -230,7 +234,7 @@ impl Dissemination {
                 .record_first(context.get_region_peers() - NodeSet::from_node(sender));
             context.outbox.multicast(to, Message::Proposal(copy));
         }
-        Ok(())
+        Ok(is_heard)
     }
 
     /// Verifies a proposal for a height that has none. Returns whether it belongs in the store.
@@ -241,11 +245,15 @@ impl Dissemination {
         signed: &SignedProposal,
     ) -> Result<bool, Misbehavior> {
         let height = signed.header.height;
+        // Of an earlier range, only what a stored proposal builds on may enter the chain.
+        let is_ancestor = (self.proposals.iter_after(height).next())
+            .is_some_and(|stored| stored.signed.parent >= height);
         let is_current = (height.epoch, height.term)
             == (context.cluster.get_epoch(), context.get_term())
+            && (get_range(height) == context.get_range() || is_ancestor)
             && height > safety.get_decided().get_height();
-        let Some(proposer) = context
-            .get_proposer()
+        let Some(proposer) = (context.term.as_ref())
+            .and_then(|term| term.get_owner(get_range(height)))
             .filter(|proposer| is_current && !context.is_banned(*proposer))
         else {
             return Ok(false);
@@ -260,7 +268,6 @@ impl Dissemination {
                     .all(|node| count_region_aggregators(node) <= MAX_REGION_AGGREGATOR_COUNT),
             "a proposal has too many aggregators, or is not above its parent",
         )?;
-        self.proposer_heard_at = Some(context.now);
         Ok(self.proposal_rate.try_take(1, context.now))
     }
 

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use curlew_table::Table;
-use curlew_types::Request;
+use curlew_types::{NodeSet, Request};
 
 use super::Batch;
 use super::tracker::RequestTracker;
@@ -72,10 +72,12 @@ impl Forwarder {
     }
 
     /// Returns the requests that must take the lane instead. Without `may_forward`, that is all of them.
+    /// The standby gets a copy if it is this node or one of the connected `peers`, and its link has room.
     pub fn forward_requests(
         &mut self,
         context: &mut Context,
         tracker: &RequestTracker<()>,
+        peers: NodeSet,
         may_forward: bool,
     ) -> Vec<Request> {
         if self.get_deadline().is_none_or(|time| context.now < time) {
@@ -103,8 +105,11 @@ impl Forwarder {
                 self.unproposed_bytes += byte_count * usize::from(is_forwarded);
                 is_forwarded
             });
+            let uncongested = (peers - context.backlogged_peers) | NodeSet::from_node(context.node);
+            let to = (NodeSet::from_iter(context.get_standby()) & uncongested)
+                | NodeSet::from_node(proposer);
             for batch in Batch::iter_sealed(forwarded) {
-                (context.outbox).send(proposer, Message::Forward(batch.get_body().clone()));
+                (context.outbox).multicast(to, Message::Forward(batch.get_body().clone()));
                 self.unproposed.push_back(Forward { batch, sent_at });
             }
             let forwarded_bytes = self.unproposed_bytes - previous_bytes;
@@ -193,6 +198,11 @@ impl Forwarder {
         !self.term_hold.is_active(now)
             && 2 * self.bypassed.get_sum() > self.small.get_sum()
             && self.small.get_sum() >= MIN_SAMPLE_BYTES
+    }
+
+    /// Gives the standby, which has copies of the unproposed forwards, its own time for them.
+    pub fn restart_timers(&mut self, now: Duration) {
+        (self.unproposed.iter_mut()).for_each(|forward| forward.sent_at = now);
     }
 
     /// The backlog of an outage is no fault of the proposer.

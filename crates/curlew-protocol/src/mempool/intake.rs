@@ -248,6 +248,14 @@ impl Intake {
         self.add_requests(requests, Limits::default(), now);
     }
 
+    /// Takes over the requests that another proposer has put into `chain`.
+    pub(super) fn continue_chain(&mut self, chain: &ProposalChain, now: Duration) {
+        for request in chain.get_batches().values().flat_map(Batch::get_requests) {
+            (self.tracker).insert(request, Some(chain.get_tip_height()), now);
+        }
+        self.decided_at = Some(now);
+    }
+
     pub(super) fn remove_decided(&mut self, context: &Context, chain: &ProposalChain) {
         let decided = self.tracker.remove_decided(chain);
         if !decided.is_empty() {

@@ -21,7 +21,9 @@ impl Mempool {
     }
 
     pub fn handle_forward(&mut self, context: &Context, sender: NodeIndex, body: BatchBody) {
-        if self.is_proposing
+        if context.get_standby() == Some(context.node) {
+            self.forward_copies.push_copy(sender, body, context.now);
+        } else if self.is_proposing
             && body.get_byte_count() <= MAX_BATCH_BYTES
             && !self.must_wait(context, sender)
         {

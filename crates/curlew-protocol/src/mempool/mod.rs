@@ -14,6 +14,7 @@ mod messages;
 mod queue;
 mod rate_limits;
 mod retrieval;
+mod standby;
 mod store;
 mod throttle;
 mod tracker;
@@ -38,6 +39,7 @@ use self::queue::VerificationQueue;
 pub(crate) use self::rate_limits::DeficitReport;
 use self::rate_limits::RateLimits;
 use self::retrieval::Retrieval;
+use self::standby::ForwardCopies;
 pub(crate) use self::store::{BatchStore, Unusable};
 use self::throttle::Throttle;
 use self::verification::{Origin, Source, Verifier};
@@ -66,6 +68,7 @@ pub(crate) struct Mempool {
     has_proposed_since_adoption: bool,
     ingress: Ingress,
     forwarder: Forwarder,
+    forward_copies: ForwardCopies,
     writer: LaneWriter,
     boot_requests: BootRequests,
     retrieval: Retrieval,
@@ -100,6 +103,7 @@ impl Mempool {
             is_proposing: false,
             has_proposed_since_adoption: false,
             ingress: Ingress::new(),
+            forward_copies: ForwardCopies::default(),
             forwarder: Forwarder::new(min_forward_bytes),
             writer: LaneWriter::new(cluster, min_lane_bytes),
             boot_requests: BootRequests::default(),
@@ -399,9 +403,12 @@ impl Mempool {
     ) {
         // Under overload, forwards would only add to what a term needs for its first certificate.
         let may_forward = is_progressing || !self.writer.is_delayed(context);
-        let requests = self
-            .forwarder
-            .forward_requests(context, &self.ingress.tracker, may_forward);
+        let requests = self.forwarder.forward_requests(
+            context,
+            &self.ingress.tracker,
+            links.get_peers(),
+            may_forward,
+        );
         self.writer.add_requests(requests, context.now);
         self.writer.write_batches(
             context,
@@ -417,7 +424,7 @@ impl Mempool {
                 rates: Some(&self.rate_limits),
                 capacity: Some(Capacity::new(context, chain.get_tip_table())),
             };
-            for batch in self.lanes.take_reported(context, &self.store) {
+            for batch in self.lanes.take_reported(&self.store) {
                 let decided = chain.get_base_table();
                 (self.intake).add_reported_batch(batch, decided, &mut limits, context.now);
             }

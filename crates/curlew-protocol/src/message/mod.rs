@@ -48,9 +48,11 @@ pub enum Message {
     /// Bodies ahead of their proposal, or the answer to a fetch.
     Batches(Vec<BatchBody>),
     Proposal(Box<Proposal>),
-    /// From the proposer of `term`, when it has sent nothing else for a while.
+    /// The sender follows `range`. Its owner says so when it has sent nothing else for a while, and other
+    /// nodes tell the owner of the range that they have left.
     KeepAlive {
         term: u64,
+        range: u32,
     },
     Fetch(Fetch),
     /// `is_awaited` asks the aggregator for the certificate at once: a request waits at the sender.
@@ -206,6 +208,11 @@ impl Message {
                 | Self::Echo { .. }
         )
     }
+}
+
+/// Returns the range of sequences that `height` is in. One node signs all proposals of a range.
+pub fn get_range(height: Height) -> u32 {
+    (height.sequence >> u32::BITS) as u32
 }
 
 /// Returns whether the header at `height` goes from the proposer straight to every node, and each

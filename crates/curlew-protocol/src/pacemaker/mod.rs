@@ -3,6 +3,7 @@
 mod backoff;
 mod elections;
 mod placement;
+mod takeover;
 
 use std::time::Duration;
 
@@ -13,10 +14,11 @@ use curlew_types::{
 use self::backoff::DelayBound;
 use self::elections::Elections;
 use self::placement::Placement;
+use self::takeover::Takeover;
 use crate::LogRecord;
-use crate::context::Context;
+use crate::context::{Context, Term};
 use crate::dissemination::Links;
-use crate::message::Message;
+use crate::message::{Message, get_range};
 use crate::outbox::Effect;
 use crate::tuning::{
     COMPLAINT_INTERVAL, FIRST_PROGRESS_TIMEOUT, FRESHNESS_TIMEOUT, HEARTBEAT_INTERVAL, LAG_TIMEOUT,
@@ -25,7 +27,6 @@ use crate::tuning::{
 
 /// What the other components have observed of the proposer.
 pub(crate) struct Observations {
-    pub heard_at: Option<Duration>,
     pub has_overdue_request: bool,
     pub is_forwarding_ignored: bool,
     /// The timestamp of the term's newest proposal is too far ahead for a vote.
@@ -47,6 +48,9 @@ pub(crate) struct Pacemaker {
     pub placement: Placement,
     elections: Elections,
     delay_bound: DelayBound,
+    takeover: Takeover,
+    /// This process has made its entry into the current term durable, so no other one proposes in it.
+    may_propose: bool,
     /// No timer has started before this: the term's entry, or the last time without a quorum.
     restarted_at: Duration,
     /// The arrival of the last new, fresh certificate of the current term.
@@ -67,20 +71,15 @@ fn get_failover_term(context: &Context) -> u64 {
     })
 }
 
-fn set_term(context: &mut Context, certificate: TermCertificate) {
-    let proposer = certificate.get_proposer(&context.cluster);
-    context.term = Some((certificate, proposer));
-}
-
 impl Pacemaker {
     pub fn new(context: &mut Context, certificate: Option<TermCertificate>) -> Self {
-        if let Some(certificate) = certificate {
-            set_term(context, certificate);
-        }
+        context.term = certificate.map(|certificate| Term::new(certificate, &context.cluster));
         Self {
             placement: Placement::new(context.cluster.clone(), context.node),
             elections: Elections::default(),
             delay_bound: DelayBound::default(),
+            takeover: Takeover::default(),
+            may_propose: false,
             restarted_at: context.now,
             progress_at: None,
             fresh_timestamp_us: 0,
@@ -104,6 +103,38 @@ impl Pacemaker {
         self.elections.get_share_check_deadline()
     }
 
+    pub fn record_synced_term(&mut self, context: &Context, term: u64) {
+        self.may_propose = term == context.get_term();
+    }
+
+    pub fn may_propose(&self) -> bool {
+        self.may_propose
+    }
+
+    pub fn record_proposer_message(&mut self, context: &Context) {
+        self.takeover.record_proposer_message(context.now);
+    }
+
+    pub fn record_late_poll(&mut self, now: Duration) {
+        self.takeover.record_late_poll(now);
+    }
+
+    /// See [`Takeover::find_own_range`]. A node that has seen no recent certificate may be behind.
+    pub fn find_own_range(&self, context: &Context) -> Option<(Duration, u32)> {
+        (self.takeover.find_own_range(context))
+            .filter(|_| self.may_propose && self.is_progressing(context))
+    }
+
+    /// Returns whether this node must enter `range`, which `author` follows in the current term.
+    pub fn handle_claim(&mut self, context: &mut Context, author: NodeIndex, range: u32) -> bool {
+        let is_progressing = self.is_progressing(context);
+        (self.takeover).handle_claim(context, author, range, is_progressing)
+    }
+
+    pub fn enter_range(&mut self, context: &mut Context, range: u32) {
+        self.takeover.enter_range(context, range);
+    }
+
     pub fn list_own_votes(&self, context: &Context) -> Vec<TermVote> {
         self.elections.list_votes(context.node)
     }
@@ -115,6 +146,8 @@ impl Pacemaker {
         if header.height.term != context.get_term() {
             return;
         }
+        self.takeover
+            .record_certified_range(get_range(header.height));
         if certificate.get_age(context.unix_us) > context.scale_timeout(FRESHNESS_TIMEOUT) {
             if header.timestamp_us < self.fresh_timestamp_us {
                 self.backdated_at = Some(context.now);
@@ -186,6 +219,7 @@ impl Pacemaker {
                 timeout,
             )
         };
+        let heard_at = self.takeover.get_heard_at();
         let progress_timeout = self
             .progress_at
             .map_or(FIRST_PROGRESS_TIMEOUT, |_| PROGRESS_TIMEOUT);
@@ -202,13 +236,9 @@ impl Pacemaker {
             && links.get_voting_peers().len() + 1 >= context.cluster.get_quorum()
         {
             Some("the proposer has a slow disk or is catching up")
-        } else if has_expired(observations.heard_at, SILENCE_TIMEOUT) {
+        } else if has_expired(Some(heard_at), SILENCE_TIMEOUT) {
             Some("the proposer is silent")
-        } else if context.now
-            >= self
-                .restarted_at
-                .max(observations.heard_at.unwrap_or_default())
-                + SILENCE_TIMEOUT
+        } else if context.now >= self.restarted_at.max(heard_at) + SILENCE_TIMEOUT
             && !(links.get_reachable() - links.get_restarting_peers() - links.get_blocked_peers())
                 .contains(proposer)
         {
@@ -299,7 +329,9 @@ impl Pacemaker {
         (self.progress_at, self.complaint) = (None, None);
         (self.fresh_timestamp_us, self.backdated_at) = (0, None);
         self.elections.enter_term(term);
-        set_term(context, certificate);
+        context.term = Some(Term::new(certificate, &context.cluster));
+        self.may_propose = false;
+        self.takeover.enter_term(now);
 
         // Proposals and heartbeats carry the certificate to all other nodes.
         let to =

@@ -99,6 +99,11 @@ impl Replica {
             previous_height,
         );
         self.pacemaker.record_certificate(context, certificate);
+        // A takeover begins with a burst, and a window takes a round trip to open.
+        if let Some(standby) = context.get_standby() {
+            context.outbox.push_action(Action::GrantWindow(standby));
+        }
+        self.follow_signed_range();
     }
 
     fn handle_newest_certificate(&mut self, certificate: &Certificate, previous_height: Height) {

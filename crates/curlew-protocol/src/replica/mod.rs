@@ -3,6 +3,7 @@
 mod deciding;
 mod draining;
 mod peers;
+mod terms;
 mod voting;
 
 use std::time::Duration;
@@ -79,6 +80,7 @@ impl Replica {
         if let Some(adoption) = recent_adoption {
             replica.catch_up.record_adoption(&adoption);
         }
+        replica.follow_signed_range();
         replica
     }
 
@@ -100,7 +102,13 @@ impl Replica {
         match event {
             Event::Timer => self.handle_timer(),
             Event::Connected(peer) => self.handle_connection(peer),
-            Event::Disconnected(peer) => self.dissemination.links.mark_down(peer),
+            Event::Disconnected(peer) => {
+                self.dissemination.links.mark_down(peer);
+                // Other nodes would count `peer` toward a quorum, and end a term that has none.
+                if !self.pacemaker.is_progressing(context) {
+                    self.dissemination.links.request_heartbeats();
+                }
+            }
             Event::Congested { stream, bulk } => {
                 (context.congested_peers, context.backlogged_peers) = (stream, stream | bulk)
             }
@@ -170,6 +178,7 @@ impl Replica {
         let is_poll_due = now >= self.next_poll_at;
         if now >= self.next_poll_at + POLL_INTERVAL {
             self.mempool.record_late_poll(now);
+            self.pacemaker.record_late_poll(now);
         }
         // First, so that this event's votes and heartbeats follow a change of role.
         if is_poll_due {
@@ -186,6 +195,7 @@ impl Replica {
             self.next_poll_at = now + POLL_INTERVAL;
             self.poll_components();
         }
+        self.poll_takeover();
         self.poll_proposer();
     }
 
@@ -319,7 +329,6 @@ impl Replica {
             self.verify_newest_certificate();
         }
         let observations = Observations {
-            heard_at: self.dissemination.proposer_heard_at,
             has_overdue_request: has_overdue_request(self),
             is_forwarding_ignored: self.mempool.is_forwarding_ignored(&self.context),
             is_proposal_early: (self.dissemination.proposals.get_newest()).is_some_and(|stored| {
@@ -354,11 +363,7 @@ impl Replica {
                     }
                     actions.push(action);
                 }
-                Effect::TermSynced(term) => {
-                    if let Some(proposer) = &mut self.dissemination.proposer {
-                        proposer.is_term_synced = term == self.context.get_term();
-                    }
-                }
+                Effect::TermSynced(term) => self.pacemaker.record_synced_term(&self.context, term),
                 Effect::Send { to, message } => {
                     let peers = to & self.context.get_other_nodes();
                     (self.dissemination).route_message(&mut self.context, peers, &message, actions);
@@ -403,6 +408,7 @@ impl StateMachine for Replica {
             self.pacemaker.get_deadline(),
             self.mempool.get_deadline(&self.context),
             self.get_proposer_deadline(),
+            self.find_own_range().map(|(deadline, _)| deadline),
         ];
         (deadlines.into_iter().flatten()).fold(self.next_poll_at, Duration::min)
     }
@@ -433,6 +439,7 @@ impl StateMachine for Replica {
             signed_height: self.safety.get_signed_height(),
             term: context.get_term(),
             proposer: context.get_proposer(),
+            standby: context.get_standby(),
             complaint: self.pacemaker.get_complaint(),
             peers: links.list_peer_statuses(),
             indirect_peers,

@@ -1,16 +1,12 @@
 //! Routes each message from a peer to its component, and exchanges heartbeats.
 
-use curlew_types::{
-    Certificate, Height, NodeIndex, NodeSet, TermCertificate, TermVote, WireTermCertificate,
-    verify_term_certificate,
-};
+use curlew_types::{Certificate, Height, NodeIndex, NodeSet};
 
 use super::Replica;
 use crate::dissemination::Delivery;
-use crate::interface::Action;
 use crate::mempool::DeficitReport;
 use crate::message::{Heartbeat, Message};
-use crate::misbehavior::{Misbehavior, check_author, check_format};
+use crate::misbehavior::{Misbehavior, check_format};
 
 impl Replica {
     pub(super) fn receive_bytes(&mut self, peer: NodeIndex, bytes: &[u8]) {
@@ -78,11 +74,7 @@ impl Replica {
                 (bodies.iter()).for_each(|body| mempool.retrieve_body(context, sender, body));
             }
             Message::Proposal(proposal) => self.handle_proposal(sender, proposal)?,
-            Message::KeepAlive { term } => {
-                if term == context.get_term() && Some(sender) == context.get_proposer() {
-                    dissemination.proposer_heard_at = Some(context.now);
-                }
-            }
+            Message::KeepAlive { term, range } => self.handle_keep_alive(sender, term, range),
             Message::Fetch(fetch) => {
                 dissemination.serve_fetch(context, safety, &mut mempool.store, sender, &fetch)?;
                 (mempool.lanes).send_headers(context, &mempool.store, sender, &fetch.batch_ids)
@@ -158,41 +150,6 @@ impl Replica {
         }
         self.pacemaker.handle_complaint(&self.context, sender, term);
         self.advance_elections();
-    }
-
-    fn handle_term_vote(&mut self, sender: NodeIndex, vote: TermVote) -> Result<(), Misbehavior> {
-        check_author(vote.node, sender)?;
-        self.pacemaker.handle_vote(&self.context, vote);
-        self.advance_elections();
-        Ok(())
-    }
-
-    pub(super) fn advance_elections(&mut self) {
-        if let Some(certificate) = self.pacemaker.advance_elections(&mut self.context) {
-            self.enter_term(certificate);
-        }
-    }
-
-    pub(super) fn handle_term_certificate(
-        &mut self,
-        wire: WireTermCertificate,
-    ) -> Result<(), Misbehavior> {
-        if wire.term > self.context.get_term() {
-            self.enter_term(verify_term_certificate(wire, &self.context.cluster)?);
-        }
-        Ok(())
-    }
-
-    fn enter_term(&mut self, certificate: TermCertificate) {
-        // First, so that a new proposer does not name batches that are already decided.
-        self.verify_newest_certificate();
-        let context = &mut self.context;
-        (context.outbox).push_action(Action::GrantWindow(
-            certificate.get_proposer(&context.cluster),
-        ));
-        self.pacemaker.enter_term(context, certificate);
-        self.dissemination.enter_term(context);
-        self.mempool.enter_term(context, &self.safety);
     }
 
     pub(super) fn handle_connection(&mut self, peer: NodeIndex) {

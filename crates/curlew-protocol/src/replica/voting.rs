@@ -4,14 +4,14 @@ use std::time::Duration;
 
 use curlew_safety::Rejection;
 use curlew_scheduling::TokenBucket;
-use curlew_types::{Header, NodeIndex, SignedProposal};
+use curlew_types::{Header, Height, NodeIndex, SignedProposal};
 
 use super::Replica;
 use crate::VerificationOutput;
 use crate::dissemination::get_vote_recipients;
 use crate::interface::Action;
 use crate::mempool::Batch;
-use crate::message::{MAX_PROPOSAL_BYTES, Proposal, is_direct_height};
+use crate::message::{MAX_PROPOSAL_BYTES, Proposal, get_range, is_direct_height};
 use crate::misbehavior::Misbehavior;
 use crate::tuning::MAX_UNCERTIFIED_PROPOSAL_COUNT;
 
@@ -53,13 +53,20 @@ impl Replica {
     ) -> Result<(), Misbehavior> {
         self.handle_term_certificate(proposal.term_certificate.clone())?;
         let (parent, certificate) = (proposal.signed.parent, proposal.certificate.take());
-        (self.dissemination).handle_proposal(
+        let (height, author) = (proposal.signed.header.height, proposal.signed.proposer);
+        if height.term == self.context.get_term() && get_range(height) > self.context.get_range() {
+            proposal.signed.verify(&self.context.cluster)?;
+            self.handle_range(author, get_range(height));
+        }
+        if (self.dissemination).handle_proposal(
             &mut self.context,
             &self.safety,
             &mut self.mempool.store,
             sender,
             proposal,
-        )?;
+        )? {
+            self.pacemaker.record_proposer_message(&self.context);
+        }
         if let Some(certificate) = certificate {
             if !self.safety.get_chain().can_build_on(parent) && certificate.header.height >= parent
             {
@@ -95,7 +102,11 @@ impl Replica {
     }
 
     pub(super) fn clear_chain(&mut self) {
-        self.safety.clear_chain();
+        self.truncate_chain(Height::default());
+    }
+
+    pub(super) fn truncate_chain(&mut self, height: Height) {
+        self.safety.truncate_chain(height);
         self.mempool.forget_proposals();
         self.update_backlog();
     }
@@ -132,7 +143,8 @@ impl Replica {
                 .filter(|bytes| *bytes > 0)
         } else {
             // Otherwise a proposer could have the same batches joined again and again.
-            (chain.get_tip_height().term == signed.header.height.term).then_some(chain_bytes)
+            (chain.get_tip_height().term == signed.header.height.term)
+                .then(|| count_bytes(chain.iter_batches_above(signed.parent)))
         };
         if self.context.outbox.is_disk_behind()
             || metered_bytes.is_some_and(|bytes| {
@@ -147,7 +159,7 @@ impl Replica {
             return;
         }
         if is_restart {
-            self.clear_chain();
+            self.truncate_chain(signed.parent);
         }
         self.safety.extend_chain(&batches, |_| signed.header);
         self.handle_built_proposal(&signed, &batches);
@@ -190,7 +202,7 @@ impl Replica {
     /// Returns when the next proposal is due, if this node may propose.
     fn get_proposal_deadline(&self) -> Option<Duration> {
         let (proposer, intake) = (self.dissemination.proposer.as_ref()?, &self.mempool.intake);
-        (proposer.is_term_synced && self.safety.may_sign() && !self.is_draining()).then(|| {
+        (self.pacemaker.may_propose() && self.safety.may_sign() && !self.is_draining()).then(|| {
             (proposer.pacing).get_deadline(intake.has_requests(), intake.is_proposal_full())
         })
     }
@@ -209,8 +221,11 @@ impl Replica {
         if now >= self.get_proposal_deadline()? {
             self.propose_batches();
         }
-        self.dissemination.proposer_heard_at = Some(now);
-        (self.dissemination.proposer.as_mut()?).poll_keep_alive(&mut self.context);
+        let proposer = self.dissemination.proposer.as_mut()?;
+        if now >= proposer.get_keep_alive_deadline() {
+            proposer.send_keep_alive(&mut self.context);
+            self.pacemaker.record_proposer_message(&self.context);
+        }
         Some(())
     }
 
@@ -220,7 +235,7 @@ impl Replica {
         if !self.dissemination.links.has_quorum()
             || self.context.outbox.is_disk_behind()
             || self.builder.has_backlog
-            || chain.get_tip_height() > proposer.get_height()
+            || chain.get_tip_height() > proposer.get_height().max(self.context.get_range_start())
         {
             proposer.pacing.skip_tick(now);
             return None;
@@ -238,7 +253,13 @@ impl Replica {
         let batches = self.mempool.intake.take_proposal();
         let parent = self.safety.get_chain().get_tip_height();
         let height = (self.dissemination.proposer.as_mut()?)
-            .allocate_height(batches.iter().map(Batch::compute_cost).sum(), now);
+            .allocate_height(&self.context, batches.iter().map(Batch::compute_cost).sum());
+        if get_range(height) != self.context.get_range() {
+            // The range is exhausted, which takes months. The silence moves the role.
+            self.dissemination.proposer = None;
+            return None;
+        }
+        self.pacemaker.record_proposer_message(&self.context);
         let context = &mut self.context;
         let header = self.safety.extend_chain(&batches, |root| Header {
             cluster_hash: context.cluster.get_hash(),

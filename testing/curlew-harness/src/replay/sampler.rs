@@ -124,12 +124,21 @@ pub async fn poll_statuses(run: &Run, nodes: NodeSet) -> (usize, Vec<(NodeIndex,
     };
     let answers = join_all(nodes.iter().map(fetch_status)).await;
     let statuses: Vec<_> = answers.into_iter().flatten().collect();
-    let mut stale_node_count = nodes.len();
+    let (mut stale_node_count, mut counts) = (nodes.len(), BTreeMap::<_, usize>::new());
     for (_, status) in &statuses {
         stale_node_count -= usize::from(status.age_ms.is_some_and(|age_ms| age_ms < STALE_AGE_MS));
         if let Some(proposer) = status.proposer {
-            let mut newest = run.proposer.lock();
-            *newest = (status.term, proposer as NodeIndex).max(*newest);
+            *counts
+                .entry((status.term, proposer as NodeIndex))
+                .or_default() += 1;
+        }
+    }
+    // Within a term, the role moves between two nodes.
+    if let Some((polled, _)) = (counts.into_iter()).max_by_key(|((term, _), count)| (*term, *count))
+    {
+        let mut newest = run.proposer.lock();
+        if polled.0 >= newest.0 {
+            *newest = polled;
         }
     }
     (stale_node_count, statuses)

@@ -10,7 +10,7 @@ use rand_chacha::ChaCha8Rng;
 use serde::Deserialize;
 use serde_json::Value;
 
-use super::terms::predict_successor;
+use super::terms::{find_standby, predict_successor};
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(try_from = "Value")]
@@ -22,7 +22,9 @@ pub enum NodeSelector {
     Proposer,
     /// The proposer, as soon as that is none of the faulty or stopped nodes.
     NextProposer,
-    /// The node that is elected if the proposer fails.
+    /// The node that takes over from a silent proposer. A proposer that is alone in its region has none.
+    Standby,
+    /// The node that is elected if both fail.
     Successor,
     ProposerRegion,
     Region(RegionRef),
@@ -37,7 +39,11 @@ impl NodeSelector {
     pub fn depends_on_proposer(&self) -> bool {
         matches!(
             self,
-            Self::Proposer | Self::NextProposer | Self::Successor | Self::ProposerRegion
+            Self::Proposer
+                | Self::NextProposer
+                | Self::Standby
+                | Self::Successor
+                | Self::ProposerRegion
         )
     }
 }
@@ -54,6 +60,7 @@ impl TryFrom<Value> for NodeSelector {
             ("previous", "") => Self::Previous,
             ("proposer", "") => Self::Proposer,
             ("next_proposer", "") => Self::NextProposer,
+            ("standby", "") => Self::Standby,
             ("successor", "") => Self::Successor,
             ("proposer_region", "") => Self::ProposerRegion,
             ("region", region) => Self::Region(region.parse()?),
@@ -139,6 +146,9 @@ impl Selection {
                 NodeSelector::Proposer | NodeSelector::NextProposer => {
                     NodeSet::from_node(self.proposer)
                 }
+                NodeSelector::Standby => find_standby(testnet, (self.term, self.proposer))?
+                    .into_iter()
+                    .collect(),
                 NodeSelector::Successor => {
                     NodeSet::from_node(predict_successor(testnet, (self.term, self.proposer))?.1)
                 }

@@ -12,14 +12,29 @@ use super::sampler::Sample;
 /// A term, and its proposer.
 pub type Term = (u64, NodeIndex);
 
-/// Returns the term that follows if the proposer of `current` fails.
+fn sign_vote(testnet: &Testnet, term: u64, node: NodeIndex) -> Result<TermVote> {
+    let config = NodeConfig::load(testnet.get_node_config_path(node))?;
+    let keys = NodeKeys::from_toml(&read_text(&config.key_file)?)?;
+    Ok(TermVote::sign(testnet.get_cluster(), term, node, &keys))
+}
+
+/// Returns the term that follows if the proposer of `current` and its standby fail.
 pub fn predict_successor(testnet: &Testnet, current: Term) -> Result<Term> {
-    let cluster = testnet.get_cluster();
-    byzantine::predict_successor(cluster, current, |term, node| {
-        let config = NodeConfig::load(testnet.get_node_config_path(node))?;
-        let keys = NodeKeys::from_toml(&read_text(&config.key_file)?)?;
-        Ok(TermVote::sign(cluster, term, node, &keys))
+    byzantine::predict_successor(testnet.get_cluster(), current, |term, node| {
+        sign_vote(testnet, term, node)
     })
+}
+
+/// Returns the other node that may propose in `term`, if `proposer` is one of two.
+pub fn find_standby(testnet: &Testnet, (term, proposer): Term) -> Result<Option<NodeIndex>> {
+    let cluster = testnet.get_cluster();
+    let certificate = byzantine::certify_term(cluster, |node| sign_vote(testnet, term, node))?;
+    let pair = [
+        Some(certificate.get_proposer(cluster)),
+        certificate.get_backup(cluster),
+    ];
+    let index = pair.iter().position(|node| *node == Some(proposer));
+    Ok(index.and_then(|index| pair[1 - index]))
 }
 
 /// Returns the proposer of each term, including those that failed between two `samples`.

@@ -31,6 +31,7 @@ pub(super) struct Context {
     pub proposal: Option<Proposal>,
     /// The replica's term, and its proposer.
     pub proposer: Option<(u64, NodeIndex)>,
+    pub is_standby: bool,
     /// The term of the last complaint, and when to repeat it.
     next_complaint: (u64, Duration),
     pub now: Duration,
@@ -57,6 +58,7 @@ impl Context {
             fresh_request_count: 0,
             proposal: None,
             proposer: None,
+            is_standby: false,
             next_complaint: (0, Duration::ZERO),
             now: Duration::ZERO,
             unix_us: 0,

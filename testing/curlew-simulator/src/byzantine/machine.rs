@@ -101,7 +101,7 @@ impl StateMachine for FaultyNode {
                 - attack_config.faulty_nodes
                 - NodeSet::from_node(context.config.node);
             self.next_attack_at = now.monotonic;
-            context.proposer = read_proposer(&self.replica);
+            read_proposer(&self.replica, context);
             attack_config.behavior.build_attack()
         });
         (context.now, context.unix_us) = (now.monotonic, now.unix_us);
@@ -117,6 +117,7 @@ impl StateMachine for FaultyNode {
         }
         if now.monotonic >= self.next_attack_at {
             self.next_attack_at = now.monotonic + ATTACK_INTERVAL;
+            read_proposer(&self.replica, context);
             attack.handle_timer(context);
         }
 
@@ -127,7 +128,7 @@ impl StateMachine for FaultyNode {
                 Step::Event(event) => {
                     for action in self.replica.handle_event(now, event) {
                         if matches!(action, Action::Persist(LogRecord::Term(_))) {
-                            context.proposer = read_proposer(&self.replica);
+                            read_proposer(&self.replica, context);
                         }
                         intercept_action(&mut **attack, context, action);
                     }
@@ -153,9 +154,10 @@ impl StateMachine for FaultyNode {
     }
 }
 
-fn read_proposer(replica: &Replica) -> Option<(u64, NodeIndex)> {
+fn read_proposer(replica: &Replica, context: &mut Context) {
     let status = replica.get_status();
-    Some((status.term, status.proposer?))
+    context.proposer = status.proposer.map(|proposer| (status.term, proposer));
+    context.is_standby = status.standby == Some(context.config.node);
 }
 
 fn intercept_action(attack: &mut dyn Attack, context: &mut Context, action: Action) {

@@ -26,6 +26,7 @@ mod split_batches;
 mod stale_read;
 mod succession;
 mod trickle;
+mod usurp;
 mod withhold;
 
 use curlew_protocol::message::Message;
@@ -37,7 +38,7 @@ use self::context::Context;
 pub use self::exceed_rate::EXCEEDED_OPERATOR_RATE;
 use self::faulty_owner::{Delivery, FaultyOwner};
 pub use self::machine::{AttackConfig, Control, FaultyNode, OperatorSigner};
-pub use self::succession::predict_successor;
+pub use self::succession::{certify_term, predict_successor};
 
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, clap::ValueEnum,
@@ -68,6 +69,7 @@ pub enum Behavior {
     FalseReports,
     EmptyViews,
     SplitBatches,
+    Usurp,
 }
 
 impl Behavior {
@@ -108,6 +110,7 @@ impl Behavior {
             Self::FalseReports => Box::new(false_reports::FalseReports),
             Self::EmptyViews => Box::new(empty_views::EmptyViews),
             Self::SplitBatches => Box::<split_batches::SplitBatches>::default(),
+            Self::Usurp => Box::<usurp::Usurp>::default(),
         }
     }
 }

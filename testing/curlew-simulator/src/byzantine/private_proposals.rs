@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use curlew_protocol::message::Message;
+use curlew_protocol::message::{Message, get_range};
 use curlew_protocol::tuning::{KEEP_ALIVE_INTERVAL, RETENTION_TIMEOUT};
 use curlew_types::{Header, Height, NodeIndex, NodeSet};
 
@@ -13,8 +13,8 @@ use super::forwarded::ForwardedRequests;
 use super::selective::{Selective, list_delayed_nodes};
 use super::{Attack, Context};
 
-/// Above the sequence of every public proposal, so that no two proposals are evidence.
-const FIRST_PRIVATE_SEQUENCE: u64 = 1 << 32;
+/// Above every public proposal of a range, so that no two proposals are evidence.
+const FIRST_PRIVATE_OFFSET: u64 = 1 << 31;
 
 #[derive(Default)]
 pub(super) struct PrivateProposals {
@@ -57,7 +57,9 @@ impl Attack for PrivateProposals {
         for (node, batch) in self.forwarded.take_batches(|_| true) {
             self.proposal_count += 1;
             let height = Height {
-                sequence: FIRST_PRIVATE_SEQUENCE + self.proposal_count,
+                sequence: (u64::from(get_range(template.signed.header.height)) << u32::BITS)
+                    + FIRST_PRIVATE_OFFSET
+                    + self.proposal_count,
                 ..template.signed.header.height
             };
             // No node votes for this timestamp, so no nack makes the requests public.

@@ -36,8 +36,9 @@ impl SplitBatches {
         for region in 0..cluster.get_region_count() {
             let body = (self.bodies.entry(region))
                 .or_insert_with(|| sign_fresh_batch(context, EFFICIENT_BATCH_BYTES));
-            let sequence =
-                (height.sequence * cluster.get_region_count() as u64 + region as u64) * 2;
+            let offset = u64::from(height.sequence as u32);
+            let sequence = height.sequence - offset
+                + (offset * cluster.get_region_count() as u64 + region as u64) * 2;
             let proposal = sign_proposal_on_view(context, template, view, sequence, body.clone());
             context.count_attack("different_proposals", 1);
             let to = cluster.get_region_nodes(region) & context.honest_nodes;

@@ -211,6 +211,7 @@ pub fn run_load(options: LoadOptions) -> Result<LoadReport> {
         samples: workload.samples,
         admitted_requests,
         term_changes: terms.changes,
+        takeover_count: terms.takeover_count,
         usage_duration: simulator.now - started_at,
         usages: (simulator.get_honest_nodes().iter())
             .map(|node| simulator.get_usage(node))

@@ -162,6 +162,8 @@ pub struct LoadReport {
     /// Its requests are in no window.
     pub rewrite: Option<RewriteReport>,
     pub term_changes: Vec<TermChange>,
+    /// Changes of the proposer within a term that most nodes followed, sampled every 50 ms.
+    pub takeover_count: usize,
     /// Of each honest node.
     pub usages: Vec<Usage>,
     /// From the first request until the last one has ended.
@@ -233,7 +235,15 @@ impl fmt::Display for LoadReport {
                 rewrite.committed_count, rewrite.duration, rewrite.failed_count
             )?;
         }
-        write!(formatter, "{} term changes", self.term_changes.len())?;
+        let region_p99s = (group_latencies(&self.samples, &self.total.period).into_values())
+            .map(|mut latencies| format_ms(find_percentile(&mut latencies, 99)));
+        let region_p99s = Vec::from_iter(region_p99s).join(", ");
+        writeln!(formatter, "p99 by region: {region_p99s} ms")?;
+        let (takeover_count, term_count) = (self.takeover_count, self.term_changes.len());
+        write!(
+            formatter,
+            "{takeover_count} takeovers and {term_count} term changes"
+        )?;
         for TermChange {
             time,
             is_faulty,

@@ -54,13 +54,19 @@ pub enum Scenario {
 pub enum Attackers {
     /// Its successor is honest.
     Proposer,
-    /// The proposer is paused, and counts as one of the f nodes.
+    /// The proposer and its standby are paused, and count among the f nodes.
     Successor,
     TwoProposers,
     ThreeProposers,
     /// As `Successor`, with two faulty proposers in a row.
     TwoSuccessors,
     ThreeSuccessors,
+    /// The standby of an honest proposer. The successor is honest.
+    Standby,
+    /// The same, but the proposer is paused.
+    ActingStandby,
+    /// The proposer, whose standby and successor are honest.
+    LoneProposer,
     /// Random nodes of all regions, but neither the proposer nor its successor.
     Voters,
 }
@@ -70,18 +76,26 @@ impl Attackers {
     fn count_faulty_proposers(self) -> usize {
         match self {
             Self::Voters => 0,
-            Self::Proposer => 1,
+            Self::Proposer | Self::Standby | Self::ActingStandby | Self::LoneProposer => 1,
             Self::Successor | Self::TwoProposers => 2,
             Self::ThreeProposers | Self::TwoSuccessors => 3,
             Self::ThreeSuccessors => 4,
         }
     }
 
-    fn pauses_proposer(self) -> bool {
-        matches!(
-            self,
-            Self::Successor | Self::TwoSuccessors | Self::ThreeSuccessors
-        )
+    /// Returns those of the proposer and its `standby` that are paused, that attack, and that stay honest.
+    fn assign_roles(self, proposer: NodeSet, standby: NodeSet) -> [NodeSet; 3] {
+        let none = NodeSet::default();
+        match self {
+            Self::Successor | Self::TwoSuccessors | Self::ThreeSuccessors => {
+                [proposer | standby, none, none]
+            }
+            Self::Proposer | Self::TwoProposers | Self::ThreeProposers => [none, proposer, none],
+            Self::Standby => [none, standby, proposer],
+            Self::ActingStandby => [proposer, standby, none],
+            Self::LoneProposer => [none, proposer, standby],
+            Self::Voters => [none, none, proposer],
+        }
     }
 }
 
@@ -103,6 +117,9 @@ impl FromStr for Scenario {
             ("three-proposers-", Attackers::ThreeProposers),
             ("two-successors-", Attackers::TwoSuccessors),
             ("three-successors-", Attackers::ThreeSuccessors),
+            ("standby-", Attackers::Standby),
+            ("acting-standby-", Attackers::ActingStandby),
+            ("lone-", Attackers::LoneProposer),
             ("voters-", Attackers::Voters),
         ];
         (serde_json::from_value(name.into()).ok())
@@ -177,6 +194,12 @@ impl Scenario {
         let (faulty_proposers, honest_proposers) = proposers.split_at(faulty_count);
         let [faulty_proposers, honest_proposers] = [faulty_proposers, honest_proposers]
             .map(|terms| NodeSet::from_iter(terms.iter().map(|(_, node)| *node)));
+        let standby = simulator.get_proposer_pair() - NodeSet::from_node(proposer);
+        let [paused, attacking, honest] = match self {
+            Self::Attack(attackers, _) => attackers,
+            _ => Attackers::Proposer,
+        }
+        .assign_roles(NodeSet::from_node(proposer), standby);
         let (all_nodes, busy_nodes) = (
             cluster.get_all_nodes(),
             cluster.get_region_nodes(workload.busy_region),
@@ -187,7 +210,8 @@ impl Scenario {
         nodes.shuffle(&mut simulator.rng);
         nodes.sort_by_key(|node| {
             (
-                *node != proposer || faulty_count == 0,
+                !(paused | attacking).contains(*node),
+                honest.contains(*node),
                 !faulty_proposers.contains(*node),
                 honest_proposers.contains(*node),
                 faulty_count > 0 && !busy_nodes.contains(*node),
@@ -256,8 +280,7 @@ impl Scenario {
                 scale_cores(simulator, workload, 0.5);
                 Ok(())
             }
-            Self::Attack(attackers, behavior) => {
-                let paused = NodeSet::from_iter(attackers.pauses_proposer().then_some(proposer));
+            Self::Attack(_, behavior) => {
                 let behaviors = behavior.map_or(Behavior::ALL.to_vec(), |behavior| vec![behavior]);
                 simulator.start_mixed_attack(faulty_nodes - paused, &behaviors)?;
                 simulator.apply_fault(paused, Fault::Pause)

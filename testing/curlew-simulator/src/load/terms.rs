@@ -19,6 +19,7 @@ pub struct TermObserver {
     term_and_proposer: Option<(u64, NodeIndex)>,
     complaint: Option<&'static str>,
     pub changes: Vec<TermChange>,
+    pub takeover_count: usize,
 }
 
 impl TermObserver {
@@ -27,15 +28,19 @@ impl TermObserver {
             term_and_proposer: simulator.get_term_and_proposer(),
             complaint: None,
             changes: Vec::new(),
+            takeover_count: 0,
         }
     }
 
     pub fn poll(&mut self, simulator: &Simulator, time: Duration) {
         let honest_nodes = simulator.get_honest_nodes();
-        if let newest @ Some((_, proposer)) = simulator.get_term_and_proposer()
-            && newest > self.term_and_proposer
-        {
+        let (previous, newest) = (self.term_and_proposer, simulator.get_term_and_proposer());
+        let [previous_term, term] = [previous, newest].map(|pair| pair.map(|(term, _)| term));
+        if term >= previous_term {
             self.term_and_proposer = newest;
+            self.takeover_count += usize::from(term == previous_term && newest != previous);
+        }
+        if let Some((_, proposer)) = newest.filter(|_| term > previous_term) {
             self.changes.push(TermChange {
                 time,
                 is_faulty: !honest_nodes.contains(proposer),

@@ -103,7 +103,7 @@ fn verify_single_term_shares_at_few_nodes() -> Result<()> {
 
 #[test]
 fn publish_all_votes_in_first_round_of_new_aggregator() -> Result<()> {
-    let (mut simulator, proposer) = start_cluster(Config {
+    let (mut simulator, _) = start_cluster(Config {
         round_trips_ms: Some(100..=100),
         ..Config::new(64, 2)
     })?;
@@ -119,10 +119,10 @@ fn publish_all_votes_in_first_round_of_new_aggregator() -> Result<()> {
         }
         Some(Duration::ZERO)
     });
-    simulator.apply_fault(NodeSet::from_node(proposer), Fault::Kill)?;
+    simulator.apply_fault(simulator.get_proposer_pair(), Fault::Kill)?;
     simulator.run_for(2 * SECOND)?;
-    // The killed proposer's region has 7 voters, and the others have 8.
-    assert_eq!(signer_counts.lock().values().min(), Some(&7));
+    // The killed proposer's region has 6 voters, and the others have 8.
+    assert_eq!(signer_counts.lock().values().min(), Some(&6));
     Ok(())
 }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use curlew_protocol::catch_up::{self, Reply};
-use curlew_protocol::message::{BatchBody, Message, Proposal};
+use curlew_protocol::message::{BatchBody, Message, Proposal, get_range};
 use curlew_simulator::{Config, DiskFault, Fault, Simulator, build_update};
 use curlew_types::{
     Evidence, Header, Height, NodeIndex, NodeSet, SignedProposal, TermVote, View, WireRequest,
@@ -246,7 +246,15 @@ fn continue_in_next_term_after_maximum_sequence() -> Result<()> {
     let base = take_over_proposer(&mut simulator, proposer)?;
     let [ingress] = select_others(&simulator, proposer);
     let request = simulator.sign_updates(&[build_update(1, 1, Some(1))])?;
-    let proposal = build_proposal(&simulator, proposer, &base, u64::MAX, &[request.to_wire()]);
+    // The end of the proposer's range.
+    let last_sequence = u64::from(u32::MAX);
+    let proposal = build_proposal(
+        &simulator,
+        proposer,
+        &base,
+        last_sequence,
+        &[request.to_wire()],
+    );
 
     let mut future = proposal.clone();
     edit_proposal(&simulator, &mut future, |header, _| {
@@ -259,7 +267,7 @@ fn continue_in_next_term_after_maximum_sequence() -> Result<()> {
     assert_eq!(
         simulator.get_highest_sent_vote(ingress),
         Some(Height {
-            sequence: u64::MAX,
+            sequence: last_sequence,
             ..base.get_height()
         })
     );
@@ -434,7 +442,8 @@ fn commit_in_time_when_quorum_needs_starved_nodes_whose_catch_up_sources_stall()
         simulator.set_message_filter(move |from, to, message| {
             let is_withheld = match message {
                 Message::Proposal(proposal) => {
-                    starved.contains(to) && proposal.signed.header.height.term < next_term
+                    let height = proposal.signed.header.height;
+                    height.term < next_term && (starved.contains(to) || get_range(height) > 0)
                 }
                 Message::Vote { vote, .. } => {
                     faulty.contains(from) && vote.header.height.term >= next_term
@@ -452,6 +461,8 @@ fn commit_in_time_when_quorum_needs_starved_nodes_whose_catch_up_sources_stall()
                 Message::Partial(signed) | Message::Certificate(signed) => {
                     faulty.contains(from) && signed.header.height.term >= next_term
                 }
+                // The standby, which is honest, must not continue the term.
+                Message::KeepAlive { range, .. } => *range > 0,
                 Message::Envelope(_) => true,
                 _ => false,
             };

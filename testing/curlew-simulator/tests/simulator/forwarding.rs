@@ -157,17 +157,18 @@ fn keep_honest_forwarder_of_already_proposed_batches_connected() -> Result<()> {
 
 #[test]
 fn accept_late_requests_for_missed_term_as_proposer() -> Result<()> {
-    let (mut simulator, proposer) = start_cluster(Config::new(16, 3))?;
+    let (mut simulator, _) = start_cluster(Config::new(16, 3))?;
     let missed_term = find_failover_term(&simulator);
     let absent = certify_term(&simulator, missed_term).get_proposer(&simulator.get_keys().cluster);
-    let [first, second] = select_others(&simulator, proposer);
-    let ingress = if first == absent { second } else { first };
+    let others =
+        simulator.get_honest_nodes() - simulator.get_proposer_pair() - NodeSet::from_node(absent);
+    let ingress = others.iter().next().expect("13 nodes remain");
     // After a cut, control messages overtake the queued requests.
     simulator.set_message_filter(move |from, to, message| match message {
         Message::Forward(_) | Message::LaneBatch { .. } if to == absent => Some(10 * SECOND),
         _ => (from != absent && to != absent).then_some(Duration::ZERO),
     });
-    simulator.apply_fault(NodeSet::from_node(proposer), Fault::Kill)?;
+    simulator.apply_fault(simulator.get_proposer_pair(), Fault::Kill)?;
     let view = simulator.commit_updates(ingress, &build_large_updates(1, 1, 5_000), TIMEOUT)?;
     assert!(view.get_height().term > missed_term);
     heal_and_converge(&mut simulator)?;

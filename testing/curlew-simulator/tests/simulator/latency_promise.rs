@@ -34,10 +34,10 @@ fn assert_recovery(report: &LoadReport, start_s: u64) {
 fn check_promise(scenario: &str) -> Result<LoadReport> {
     let mut duration_s = 6;
     loop {
-        let report = simulate_load(&format!("{scenario} {LOAD} --duration-s {duration_s}"))?;
+        let report = simulate_load(&format!("{LOAD} {scenario} --duration-s {duration_s}"))?;
         assert_eq!(report.total.failed_count, 0, "{scenario}");
         let recovered_s = match &report.term_changes[..] {
-            _ if scenario.ends_with("collude") => 1 + COLLUSION_RECOVERY_S,
+            _ if scenario.contains("collude") => 1 + COLLUSION_RECOVERY_S,
             _ if !report.promised_from.is_zero() => report.promised_from.as_secs() + RECOVERY_S,
             [.., last] => last.time.as_secs() + RECOVERY_S,
             _ => 0,
@@ -60,11 +60,11 @@ fn check_recovery_then_promise(arguments: &str, recovered_s: u64) {
     assert_promise(&report);
 }
 
-fn check_each_attack(prefix: &str) -> Result<()> {
+fn check_each_attack(prefix: &str, options: &str) -> Result<()> {
     let names = Behavior::value_variants().iter().map(serde_json::to_value);
     for name in names.chain([Ok("mixed".into())]) {
         let scenario = format!(
-            "{prefix}{}",
+            "{prefix}{} {options}",
             name?.as_str().context("the name is no string")?
         );
         let changes = check_promise(&scenario)?.term_changes;
@@ -73,7 +73,8 @@ fn check_each_attack(prefix: &str) -> Result<()> {
             "{scenario}: an honest proposer is replaced"
         );
         assert!(
-            prefix.is_empty() || changes.first().is_none_or(|change| change.is_faulty),
+            !["successor-", "two-proposers-"].contains(&prefix)
+                || changes.first().is_none_or(|change| change.is_faulty),
             "{scenario}: the successor is not faulty"
         );
     }
@@ -115,17 +116,27 @@ fn keep_latency_promise_through_epoch_change_with_busy_clients() {
 
 #[test]
 fn keep_latency_promise_under_each_attack() -> Result<()> {
-    check_each_attack("")
+    check_each_attack("", "")
 }
 
 #[test]
 fn keep_latency_promise_under_each_attack_by_successor_of_paused_proposer() -> Result<()> {
-    check_each_attack("successor-")
+    check_each_attack("successor-", "")
 }
 
 #[test]
 fn keep_latency_promise_under_each_attack_by_two_proposers_in_a_row() -> Result<()> {
-    check_each_attack("two-proposers-")
+    check_each_attack("two-proposers-", "")
+}
+
+#[test]
+fn keep_latency_promise_under_each_attack_by_standby_of_paused_proposer() -> Result<()> {
+    check_each_attack("acting-standby-", "--nodes 16")
+}
+
+#[test]
+fn keep_latency_promise_under_each_attack_by_proposer_with_honest_standby() -> Result<()> {
+    check_each_attack("lone-", "--nodes 16")
 }
 
 #[test]

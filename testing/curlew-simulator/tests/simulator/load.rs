@@ -11,7 +11,9 @@ const REQUEST_BYTES: u64 = 107;
 
 pub fn simulate_load(arguments: &str) -> Result<LoadReport> {
     println!("{arguments}");
-    let arguments = ["simulate-load"].into_iter().chain(arguments.split(' '));
+    let arguments = ["simulate-load"]
+        .into_iter()
+        .chain(arguments.split_whitespace());
     let report = run_load(LoadOptions::try_parse_from(arguments)?)?;
     println!("{report}");
     Ok(report)

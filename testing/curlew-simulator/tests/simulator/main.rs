@@ -20,6 +20,7 @@ mod sealing;
 mod seeds;
 mod selective_proposers;
 mod storage;
+mod takeovers;
 mod timeouts;
 mod unavailable_views;
 

@@ -293,14 +293,14 @@ fn hold_at_fence(simulator: &mut Simulator, nodes: NodeSet, fault: Fault) -> Res
 #[test]
 fn replace_proposer_with_lost_disk_before_any_timeout() -> Result<()> {
     for seed in 0..4 {
-        let (mut simulator, proposer) = start_cluster(Config::new(16, seed))?;
+        let (mut simulator, _) = start_cluster(Config::new(16, seed))?;
         let next_term = find_failover_term(&simulator);
         let successor =
             certify_term(&simulator, next_term).get_proposer(&simulator.get_keys().cluster);
         let fault = Fault::DamageDisk(DiskFault::Empty);
         hold_at_fence(&mut simulator, NodeSet::from_node(successor), fault)?;
         simulator.run_for(2 * SECOND)?;
-        simulator.apply_fault(NodeSet::from_node(proposer), Fault::Kill)?;
+        simulator.apply_fault(simulator.get_proposer_pair(), Fault::Kill)?;
         simulator.wait_until(TIMEOUT, |simulator| get_term(simulator) == next_term)?;
         simulator.wait_until(SILENCE_TIMEOUT, |simulator| get_term(simulator) > next_term)?;
     }

@@ -49,7 +49,7 @@ fn measure_latencies(simulator: &mut Simulator, request_count: usize) -> Result<
 #[test]
 fn keep_term_and_rarely_use_lanes_with_long_round_trips() -> Result<()> {
     for round_trips_ms in [100..=300, 300..=300, 150..=450, 450..=450] {
-        let (mut simulator, proposer) = start_cluster(Config {
+        let (mut simulator, _) = start_cluster(Config {
             round_trips_ms: Some(round_trips_ms.clone()),
             ..Config::new(16, 1)
         })?;
@@ -69,7 +69,7 @@ fn keep_term_and_rarely_use_lanes_with_long_round_trips() -> Result<()> {
         assert_eq!(get_term(&simulator), term);
 
         let next_term = find_failover_term(&simulator);
-        simulator.apply_fault(NodeSet::from_node(proposer), Fault::Kill)?;
+        simulator.apply_fault(simulator.get_proposer_pair(), Fault::Kill)?;
         simulator.run_for(5 * SECOND)?;
         assert_eq!(get_term(&simulator), next_term);
     }

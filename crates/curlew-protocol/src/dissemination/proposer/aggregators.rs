@@ -72,9 +72,9 @@ pub(in crate::dissemination) struct Aggregators {
 }
 
 impl Aggregators {
-    pub fn new(cluster: Arc<Cluster>) -> Self {
+    pub fn new(cluster: Arc<Cluster>, inherited: NodeSet) -> Self {
         let regions = (0..cluster.get_region_count()).map(|index| Region {
-            aggregators: NodeSet::default(),
+            aggregators: inherited & cluster.get_region_nodes(index),
             supplier: NodeSet::default(),
             samples: VecDeque::new(),
             vote_count: cluster.get_region_nodes(index).len(),
@@ -227,7 +227,7 @@ impl Aggregators {
             NodeSet::default()
         };
         for node in (aggregators - kept).iter() {
-            self.nodes[usize::from(node)].failed_at = Some(now);
+            self.record_failure(node, now);
         }
         kept
     }
@@ -250,6 +250,10 @@ impl Aggregators {
             )
         });
         candidates.into_iter().take(node_count).collect()
+    }
+
+    pub fn record_failure(&mut self, node: NodeIndex, now: Duration) {
+        self.nodes[usize::from(node)].failed_at = Some(now);
     }
 
     pub fn record_vote(&mut self, voter: NodeIndex, now: Duration) {
@@ -308,7 +312,7 @@ mod tests {
     impl Fixture {
         /// The quorum needs `required_count` votes from region 0.
         fn new(required_count: usize) -> Self {
-            let mut aggregators = Aggregators::new(CLUSTER.clone());
+            let mut aggregators = Aggregators::new(CLUSTER.clone(), NodeSet::default());
             let mut remaining_count = CLUSTER.get_quorum() - required_count;
             for region in &mut aggregators.regions[1..] {
                 region.vote_count = region.vote_count.min(remaining_count);

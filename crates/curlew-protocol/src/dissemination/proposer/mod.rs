@@ -5,7 +5,7 @@ mod pacing;
 
 use std::time::Duration;
 
-use curlew_types::Height;
+use curlew_types::{Height, NodeSet};
 
 use self::aggregators::Aggregators;
 use self::pacing::Pacing;
@@ -14,9 +14,7 @@ use crate::message::{Message, is_direct_height};
 use crate::tuning::{KEEP_ALIVE_INTERVAL, count_host_nodes, get_min_tick};
 
 pub(crate) struct Proposer {
-    /// The entry into the term is durable, so a later process will not propose in it again.
-    pub is_term_synced: bool,
-    /// Height of the last proposal; sequence 0 before the first.
+    /// Height of the last proposal, or of the table on which the first one builds.
     height: Height,
     host_node_count: usize,
     keep_alive_at: Duration,
@@ -27,15 +25,17 @@ pub(crate) struct Proposer {
 }
 
 impl Proposer {
-    pub fn new(context: &Context) -> Self {
+    pub fn new(context: &Context, height: Height, inherited: NodeSet) -> Self {
+        let former = NodeSet::from_iter(context.get_standby().filter(|_| context.get_range() > 0));
+        let mut aggregators = Aggregators::new(context.cluster.clone(), inherited - former);
+        (former.iter()).for_each(|node| aggregators.record_failure(node, context.now));
         Self {
-            is_term_synced: false,
-            height: Height::new(context.cluster.get_epoch(), context.get_term(), 0),
+            height,
             host_node_count: count_host_nodes(&context.cluster),
             keep_alive_at: context.now,
             next_direct_at: context.now,
             pacing: Pacing::new(get_min_tick(&context.cluster)),
-            aggregators: Aggregators::new(context.cluster.clone()),
+            aggregators,
         }
     }
 
@@ -53,17 +53,20 @@ impl Proposer {
         self.keep_alive_at
     }
 
-    pub fn poll_keep_alive(&mut self, context: &mut Context) {
-        if context.now >= self.keep_alive_at {
-            self.keep_alive_at = context.now + KEEP_ALIVE_INTERVAL;
-            let term = self.height.term;
-            (context.outbox).multicast(context.get_other_nodes(), Message::KeepAlive { term });
-        }
+    pub fn send_keep_alive(&mut self, context: &mut Context) {
+        self.keep_alive_at = context.now + KEEP_ALIVE_INTERVAL / 2;
+        let (term, range) = (context.get_term(), context.get_range());
+        (context.outbox).multicast(
+            context.get_other_nodes(),
+            Message::KeepAlive { term, range },
+        );
     }
 
     /// Returns the height for the next proposal: a direct one once per `KEEP_ALIVE_INTERVAL`.
     /// An empty one is always direct, since a region would notice its loss only after `IDLE_INTERVAL`.
-    pub fn allocate_height(&mut self, cost: usize, now: Duration) -> Height {
+    pub fn allocate_height(&mut self, context: &Context, cost: usize) -> Height {
+        let now = context.now;
+        self.height = self.height.max(context.get_range_start());
         let has_requests = cost > 0;
         let is_direct = !has_requests || now + self.pacing.get_tick() / 2 >= self.next_direct_at;
         self.height.sequence += 1;
@@ -71,9 +74,8 @@ impl Proposer {
             self.height.sequence += 1;
         }
         if is_direct {
-            // Under load, the next direct proposal comes before this and serves as the keep-alive.
             let tick = self.pacing.get_tick().min(KEEP_ALIVE_INTERVAL / 2);
-            self.keep_alive_at = now + KEEP_ALIVE_INTERVAL + tick / 2;
+            self.keep_alive_at = now + KEEP_ALIVE_INTERVAL / 2;
             // The first batch after an idle period is direct too, since no proposal may follow it soon.
             if has_requests {
                 self.next_direct_at = now + KEEP_ALIVE_INTERVAL - tick / 2;

@@ -44,7 +44,7 @@ impl Pacing {
             proposed_at: None,
             congested_until: Duration::ZERO,
             request_deadline: None,
-            batching_delay: Duration::ZERO,
+            batching_delay: min_tick,
             uncertified: VecDeque::new(),
         }
     }

@@ -34,8 +34,8 @@ pub(super) struct Entry {
     /// When `holders` became a quorum.
     pub reported_at: Option<Duration>,
     pub stage: Stage,
-    /// The last term in which this node, as the proposer, has taken the batch.
-    taken_term: u64,
+    /// The `proposer_change_count` at which this node, as the proposer, last took the batch.
+    taken_at_change: u64,
     pub transmissions: Transmissions,
 }
 
@@ -187,7 +187,7 @@ impl Lane {
             holders: NodeSet::default(),
             reported_at: None,
             stage: Stage::Unproposed,
-            taken_term: 0,
+            taken_at_change: 0,
             transmissions: Transmissions::default(),
         };
         for (node, report) in (0..).zip(&self.reports) {
@@ -275,13 +275,14 @@ impl Lane {
     pub fn take_reported(
         &mut self,
         store: &BatchStore,
-        term: u64,
+        proposer_change_count: u64,
         batches: &mut Vec<(NodeIndex, Batch)>,
     ) {
         for (_, entry) in self.entries.range_mut(..=self.verified_position) {
             if entry.reported_at.is_some()
                 && entry.stage != Stage::Settled
-                && std::mem::replace(&mut entry.taken_term, term) != term
+                && std::mem::replace(&mut entry.taken_at_change, proposer_change_count)
+                    != proposer_change_count
             {
                 let batch = store.get_batch(&entry.header.batch_id).ok();
                 batches.extend(batch.map(|batch| (entry.header.owner, batch.clone())));

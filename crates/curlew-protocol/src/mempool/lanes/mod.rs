@@ -45,6 +45,7 @@ pub(crate) struct Lanes {
     scheduler: Scheduler,
     /// The lanes that may have a batch for [`Self::take_reported`].
     proposable: NodeSet,
+    proposer_change_count: u64,
     /// No timer has started before this: the entry into the term, or the last time without a quorum.
     restarted_at: Duration,
     /// When this node first adopted a view of the current term.
@@ -68,6 +69,7 @@ impl Lanes {
             forks: BTreeMap::new(),
             scheduler: Scheduler::new(cluster),
             proposable: NodeSet::default(),
+            proposer_change_count: 0,
             restarted_at: Duration::ZERO,
             first_adoption_at: None,
             proposed_cost: RecentSum::new(LAG_TIMEOUT),
@@ -220,6 +222,11 @@ impl Lanes {
     pub fn enter_term(&mut self, context: &Context) {
         self.restart_timers(context.now);
         self.first_adoption_at = None;
+        self.change_proposer(context);
+    }
+
+    pub fn change_proposer(&mut self, context: &Context) {
+        self.proposer_change_count += 1;
         self.proposable = context.cluster.get_all_nodes();
         self.reporter.repeat_report();
     }
@@ -417,15 +424,15 @@ impl Lanes {
         }
     }
 
-    /// Returns the verified batches that a quorum has reported, each once in a term.
-    pub fn take_reported(
-        &mut self,
-        context: &Context,
-        store: &BatchStore,
-    ) -> Vec<(NodeIndex, Batch)> {
+    /// Returns the verified batches that a quorum has reported, each once since the proposer changed.
+    pub fn take_reported(&mut self, store: &BatchStore) -> Vec<(NodeIndex, Batch)> {
         let mut batches = Vec::new();
         for owner in std::mem::take(&mut self.proposable).iter() {
-            self.lanes[usize::from(owner)].take_reported(store, context.get_term(), &mut batches);
+            self.lanes[usize::from(owner)].take_reported(
+                store,
+                self.proposer_change_count,
+                &mut batches,
+            );
         }
         batches
     }

@@ -11,7 +11,7 @@ use super::table::Figure;
 use super::table::Target::{Any, AtMost};
 use crate::replay::actions::{Action, Attack};
 use crate::replay::selectors::NodeSelector::{
-    self, Proposer, ProposerRegion, Random, Successor, Total,
+    self, Proposer, ProposerRegion, Random, Standby, Successor, Total,
 };
 use crate::workload::{REGION_COUNT, get_busiest_region};
 
@@ -142,7 +142,7 @@ impl Catalog {
             .collect()
     }
 
-    /// The honest proposer is paused, and `nodes`, which include its successor, attack.
+    /// The honest proposer and its standby are paused, and `nodes`, which include its successor, attack.
     fn build_successor_attack(
         &self,
         name: &str,
@@ -151,13 +151,18 @@ impl Catalog {
     ) -> Scenario {
         let scenario = (self.base.build_variant(&format!("successor-{name}"), 16))
             .with_action(2.9, start_attack(attack, nodes))
-            .with_action(3, pause_nodes(Proposer));
+            .with_action(3, pause_nodes(Proposer))
+            .with_action(3, pause_nodes(Standby));
         add_attack_targets(scenario, attack, 3.0)
     }
 
     pub fn list_successor_attacks(&self) -> Vec<Scenario> {
-        // The paused node is one of the f.
-        let nodes = [Successor, Total(self.get_faulty_count().saturating_sub(1))];
+        // The paused nodes count among the f.
+        let paused_count = 1 + usize::from(self.base.settings.cluster.nodes > REGION_COUNT);
+        let nodes = [
+            Successor,
+            Total(self.get_faulty_count().saturating_sub(paused_count)),
+        ];
         let alone = self.build_successor_attack(
             "slow-alone",
             Attack::Uniform(Behavior::Slow),

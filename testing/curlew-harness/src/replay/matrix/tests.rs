@@ -74,7 +74,11 @@ fn attack_with_exactly_f_nodes_that_include_proposer_and_busiest_region() {
                 {
                     let expected_count = match name.as_str() {
                         "successor-slow-alone" => 1,
-                        _ => (node_count - 1) / 3 - usize::from(scenario.group == "successors"),
+                        _ => {
+                            (node_count - 1) / 3
+                                - usize::from(scenario.group == "successors")
+                                    * (1 + usize::from(node_count > REGION_COUNT))
+                        }
                     };
                     assert_eq!(selection.faulty.len(), expected_count, "{name}");
                 }

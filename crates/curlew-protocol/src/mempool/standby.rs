@@ -1,0 +1,62 @@
+//! The standby's copies of the forwards, and the mempool's part in a takeover.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use curlew_safety::ProposalChain;
+use curlew_types::NodeIndex;
+
+use super::Mempool;
+use super::intake::Intake;
+use super::queue::VerificationQueue;
+use crate::context::Context;
+use crate::message::BatchBody;
+use crate::tuning::{DELTA, IDLE_INTERVAL, PEAK_BYTES_PER_SECOND};
+
+/// A forward that arrived this long before the last proposal may have been under verification then.
+const VERIFICATION_MARGIN: Duration = Duration::from_millis(DELTA.as_millis() as u64 / 4);
+
+/// Unverified, oldest first. A forward whose copy is dropped takes its ingress's lane.
+#[derive(Default)]
+pub(super) struct ForwardCopies {
+    copies: VecDeque<(Duration, NodeIndex, BatchBody)>,
+    byte_count: usize,
+}
+
+impl ForwardCopies {
+    pub fn push_copy(&mut self, sender: NodeIndex, body: BatchBody, now: Duration) {
+        let measure_body = |body: &BatchBody| body.get_byte_count() + size_of::<BatchBody>();
+        self.byte_count += measure_body(&body);
+        self.copies.push_back((now, sender, body));
+        while let Some((.., body)) = self.copies.pop_front_if(|(time, ..)| {
+            self.byte_count > PEAK_BYTES_PER_SECOND || now >= *time + IDLE_INTERVAL
+        }) {
+            self.byte_count -= measure_body(&body);
+        }
+    }
+}
+
+impl Mempool {
+    /// Records a takeover within the term. If this node has taken over, `last_proposal_at` is the
+    /// arrival of the proposal at the tip of `chain`, which it continues.
+    pub fn change_proposer(
+        &mut self,
+        context: &Context,
+        chain: &ProposalChain,
+        last_proposal_at: Option<Duration>,
+    ) {
+        let copies = std::mem::take(&mut self.forward_copies).copies;
+        self.is_proposing = last_proposal_at.is_some();
+        (self.intake, self.queue) = (Intake::default(), VerificationQueue::default());
+        self.forwarder.restart_timers(context.now);
+        self.lanes.change_proposer(context);
+        if let Some(last_proposal_at) = last_proposal_at {
+            self.intake.continue_chain(chain, context.now);
+            for (time, sender, body) in copies {
+                if time + VERIFICATION_MARGIN >= last_proposal_at {
+                    self.handle_forward(context, sender, body);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,142 @@
+//! Takes the components into a new term, or into a new range of the current one.
+
+use std::time::Duration;
+
+use curlew_types::{
+    NodeIndex, TermCertificate, TermVote, WireTermCertificate, verify_term_certificate,
+};
+
+use super::Replica;
+use crate::interface::Action;
+use crate::message::get_range;
+use crate::misbehavior::{Misbehavior, check_author};
+
+impl Replica {
+    pub(super) fn handle_term_vote(
+        &mut self,
+        sender: NodeIndex,
+        vote: TermVote,
+    ) -> Result<(), Misbehavior> {
+        check_author(vote.node, sender)?;
+        self.pacemaker.handle_vote(&self.context, vote);
+        self.advance_elections();
+        Ok(())
+    }
+
+    pub(super) fn advance_elections(&mut self) {
+        if let Some(certificate) = self.pacemaker.advance_elections(&mut self.context) {
+            self.enter_term(certificate);
+        }
+    }
+
+    pub(super) fn handle_term_certificate(
+        &mut self,
+        wire: WireTermCertificate,
+    ) -> Result<(), Misbehavior> {
+        if wire.term > self.context.get_term() {
+            self.enter_term(verify_term_certificate(wire, &self.context.cluster)?);
+        }
+        Ok(())
+    }
+
+    fn enter_term(&mut self, certificate: TermCertificate) {
+        // First, so that a new proposer does not name batches that are already decided.
+        self.verify_newest_certificate();
+        let context = &mut self.context;
+        let proposer = certificate.get_proposer(&context.cluster);
+        context.outbox.push_action(Action::GrantWindow(proposer));
+        self.pacemaker.enter_term(context, certificate);
+        let parent = (proposer == context.node).then(|| context.get_range_start());
+        self.dissemination.change_proposer(context, parent);
+        self.mempool.enter_term(context, &self.safety);
+        self.follow_signed_range();
+    }
+
+    pub(super) fn handle_keep_alive(&mut self, sender: NodeIndex, term: u64, range: u32) {
+        if term == self.context.get_term() {
+            self.handle_range(sender, range);
+            if (self.context.get_proposer(), self.context.get_range()) == (Some(sender), range) {
+                self.pacemaker.record_proposer_message(&self.context);
+            }
+        }
+    }
+
+    /// Handles the authentic claim that `author` follows `range` of the current term.
+    pub(super) fn handle_range(&mut self, author: NodeIndex, range: u32) {
+        if (self.pacemaker).handle_claim(&mut self.context, author, range) {
+            self.enter_range(range, false);
+        }
+    }
+
+    /// Enters the range in which a quorum, or an earlier process of this node, has voted.
+    pub(super) fn follow_signed_range(&mut self) {
+        let newest_height = self.safety.get_certificates().get_newest_height();
+        let (height, start) = (
+            newest_height.max(self.safety.get_signed_height()),
+            self.context.get_range_start(),
+        );
+        if (height.epoch, height.term) == (start.epoch, start.term)
+            && get_range(height) > get_range(start)
+        {
+            self.enter_range(get_range(height), false);
+        }
+    }
+
+    /// Returns when this node begins a range, and which. It must have built every proposal that it
+    /// knows of, or the voters would nack its own.
+    pub(super) fn find_own_range(&self) -> Option<(Duration, u32)> {
+        self.pacemaker.find_own_range(&self.context).filter(|_| {
+            self.find_non_voting_reason().is_none()
+                && !self.is_draining()
+                && self.dissemination.get_newest_height()
+                    <= self.safety.get_chain().get_tip_height()
+        })
+    }
+
+    pub(super) fn poll_takeover(&mut self) {
+        let find_due_range = |replica: &Self| {
+            (replica.find_own_range()).filter(|(deadline, _)| replica.context.now >= *deadline)
+        };
+        if find_due_range(self).is_some() {
+            // It may be of a higher range.
+            self.verify_newest_certificate();
+        }
+        if let Some((_, range)) = find_due_range(self) {
+            self.enter_range(range, true);
+        }
+    }
+
+    /// With `is_own`, this node begins to propose in `range`. No timer of the term restarts.
+    fn enter_range(&mut self, range: u32, is_own: bool) {
+        // The incumbent does not build on a false takeover, so this node must return to the earlier chain.
+        let start = self.context.get_range_start();
+        if (range - get_range(start)) % 2 == 1
+            && self.safety.get_certificates().get_newest_height() < start
+            && self.dissemination.get_newest_height() > start
+        {
+            self.dissemination.proposals.remove_above(start);
+            self.truncate_chain(start);
+        }
+        let (previous, context) = (self.context.get_proposer(), &mut self.context);
+        self.pacemaker.enter_range(context, range);
+        let Some(proposer) = context.get_proposer() else {
+            return;
+        };
+        tracing::debug!(range, proposer, "entering a new range");
+        if previous != Some(proposer) || (proposer == context.node && !is_own) {
+            context.counters.takeover_count += 1;
+            context.outbox.push_action(Action::GrantWindow(proposer));
+            let unproposed_since = self.dissemination.get_newest_arrival();
+            let parent = is_own.then(|| self.safety.get_chain().get_tip_height());
+            self.dissemination.change_proposer(context, parent);
+            (self.mempool).change_proposer(
+                context,
+                self.safety.get_chain(),
+                is_own.then_some(unproposed_since),
+            );
+        }
+        if let Some(proposer) = &mut self.dissemination.proposer {
+            proposer.send_keep_alive(context);
+        }
+    }
+}

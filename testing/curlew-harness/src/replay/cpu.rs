@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::thread::JoinHandle;
 
 use anyhow::Result;
-use procfs::process::Process;
+use procfs::process::{Process, Task};
 use procfs::{CurrentSI, KernelStats};
 use serde::{Deserialize, Serialize};
 
@@ -59,20 +59,22 @@ pub struct ThreadUsage {
     pub cpu_s: f64,
     /// The most that one of them used since the previous sample.
     pub max_thread_cpu_s: f64,
+    /// The time that they were runnable and waited for a core, since the first sample.
+    pub queued_s: f64,
 }
 
 #[derive(Default)]
 pub struct ThreadSampler {
-    /// By thread id. `None` before the first sample.
-    tick_counts: Option<HashMap<i32, u64>>,
+    /// The nanoseconds on a core and in a run queue, by thread id. `None` before the first sample.
+    times_ns: Option<HashMap<i32, [u64; 2]>>,
     usage: BTreeMap<String, ThreadUsage>,
 }
 
 impl ThreadSampler {
     /// Returns the usage of the processes `pids` by thread name, without a trailing index.
     pub fn sample_threads(&mut self, pids: &[u32]) -> BTreeMap<String, ThreadUsage> {
-        let is_first = self.tick_counts.is_none();
-        let tick_counts = self.tick_counts.get_or_insert_default();
+        let is_first = self.times_ns.is_none();
+        let times_ns = self.times_ns.get_or_insert_default();
         self.usage
             .values_mut()
             .for_each(|usage| usage.max_thread_cpu_s = 0.0);
@@ -80,16 +82,19 @@ impl ThreadSampler {
         let processes = pids
             .iter()
             .flat_map(|pid| Process::new(pid.cast_signed())?.tasks());
-        for stat in processes.flatten().flat_map(|thread| thread?.stat()) {
-            let tick_count = stat.utime + stat.stime;
-            let previous_count = tick_counts.insert(stat.pid, tick_count).unwrap_or(0);
-            if !is_first && tick_count > previous_count {
+        let read_thread = |thread: Task| Some((thread.stat().ok()?, thread.schedstat().ok()?));
+        for (stat, times) in processes.flatten().flatten().filter_map(read_thread) {
+            let current_ns = [times.sum_exec_runtime, times.run_delay];
+            let previous_ns = times_ns.insert(stat.pid, current_ns).unwrap_or_default();
+            let [cpu_s, queued_s] = [0, 1]
+                .map(|index| current_ns[index].saturating_sub(previous_ns[index]) as f64 / 1e9);
+            if !is_first && cpu_s > 0.0 {
                 let name = stat
                     .comm
                     .trim_end_matches(|last: char| last.is_ascii_digit() || last == '-');
                 let usage = self.usage.entry(name.to_owned()).or_default();
-                let cpu_s = convert_ticks_to_s(tick_count - previous_count);
                 usage.cpu_s += cpu_s;
+                usage.queued_s += queued_s;
                 usage.max_thread_cpu_s = usage.max_thread_cpu_s.max(cpu_s);
             }
         }

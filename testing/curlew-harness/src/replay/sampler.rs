@@ -78,6 +78,7 @@ pub fn merge_samples(parts: &[&Sample]) -> Sample {
     for (name, usage) in parts.iter().flat_map(|part| &part.harness_threads) {
         let sum = harness_threads.entry(name.clone()).or_default();
         sum.cpu_s += usage.cpu_s;
+        sum.queued_s += usage.queued_s;
         sum.max_thread_cpu_s = sum.max_thread_cpu_s.max(usage.max_thread_cpu_s);
     }
     Sample {

@@ -55,6 +55,8 @@ pub struct HostObservation {
     pub sent_mbit_s: f64,
     /// The sum over the host's nodes, by thread name.
     pub thread_cores: BTreeMap<String, f64>,
+    /// The mean number of their threads that were runnable and waited for a core.
+    pub queued_thread_count: f64,
 }
 
 fn read_cpu_ticks() -> Result<[u64; TIME_CATEGORIES.len()]> {
@@ -132,6 +134,10 @@ pub async fn observe_host(
         nodes,
         time_fractions: ticks.map(|count| count / ticks.iter().sum::<f64>().max(1.0)),
         sent_mbit_s: sent_bytes.max().unwrap_or_default().1 as f64 * 8e-6 / duration_s,
+        queued_thread_count: thread_usage
+            .values()
+            .map(|usage| usage.queued_s / duration_s)
+            .sum(),
         thread_cores: (thread_usage.into_iter())
             .map(|(name, usage)| (name, usage.cpu_s / duration_s))
             .collect(),

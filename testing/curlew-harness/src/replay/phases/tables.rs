@@ -178,6 +178,10 @@ fn build_host_table(hosts: &[HostObservation]) -> PhaseTable {
             })
         }));
         rows.push(build_row("Sent Mbit/s".into(), &|host| host.sent_mbit_s));
+        rows.push(build_row(
+            "Threads per node that wait for a core".into(),
+            &|host| host.queued_thread_count / host.nodes.len().max(1) as f64,
+        ));
         for name in hosts[0].thread_cores.keys() {
             let (label, values): (_, Vec<f64>) =
                 build_row(format!("Cores per node in `{name}`"), &|host| {

@@ -58,6 +58,8 @@ pub struct Connector {
     replaced_addresses: Arc<HashMap<SocketAddr, SocketAddr>>,
     nodes: NodeSet,
     region: RegionIndex,
+    /// Unlike `region`, this stays when a node is pinned, or an epoch removes the region.
+    reader_region: Option<Arc<str>>,
     is_low_priority: bool,
     keepalive_factor: u32,
     connect_timeout: Duration,
@@ -88,6 +90,7 @@ impl Connector {
             replaced_addresses: Arc::new(pairs.collect()),
             nodes: cluster.get_all_nodes(),
             region: 0,
+            reader_region: None,
             chain: ClusterChain::new(Arc::clone(&cluster)),
             certificates: Arc::default(),
             streams: SharedStreams::default(),
@@ -111,6 +114,7 @@ impl Connector {
             .filter(|_| pinned_node.is_none());
         let connector = Self {
             chain: ClusterChain::load(trusted.clone(), &config.state_directory),
+            reader_region: Some(config.region.as_str().into()),
             ..Self::new(Arc::new(trusted), credential, addresses)?
         };
         let newest = connector.to_newest_epoch();
@@ -265,6 +269,11 @@ impl Connector {
     /// The region whose nodes this client tries first.
     pub fn get_region(&self) -> RegionIndex {
         self.region
+    }
+
+    /// The configured region, for which this client selects among origins.
+    pub fn get_reader_region(&self) -> Option<&str> {
+        self.reader_region.as_deref()
     }
 
     /// Returns a new channel that connects at its first call, and again after a failure.

@@ -70,10 +70,8 @@ impl ProvenCandidates {
 impl Client {
     /// Returns this client's region with `labels`.
     pub fn build_reader_profile(&self, labels: Labels) -> ReaderProfile {
-        let connector = self.get_connector();
-        let regions = &connector.get_cluster().get_file().regions;
         ReaderProfile {
-            region: regions.get(connector.get_region()).cloned(),
+            region: self.get_connector().get_reader_region().map(String::from),
             labels,
         }
     }

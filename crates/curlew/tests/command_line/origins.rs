@@ -211,8 +211,11 @@ fn prefer_site_of_own_region_among_equal_candidates() {
     let config = cluster.read_file("net/client.toml");
     for (region, expected) in regions.iter().zip(["origin-1", "origin-2"]) {
         cluster.write_file("net/region.toml", config.replace(&regions[0], region));
-        let arguments = format!("get {PREFIX} --config net/region.toml");
-        assert_eq!(read_selection(&cluster, &arguments)[0], expected);
+        // Node 0 is in the first region, and node 1 in the second.
+        for option in ["", "--node 0", "--node 1"] {
+            let arguments = format!("get {PREFIX} --config net/region.toml {option}");
+            assert_eq!(read_selection(&cluster, &arguments)[0], expected);
+        }
     }
 }
 

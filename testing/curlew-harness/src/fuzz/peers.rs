@@ -1,13 +1,16 @@
 //! Messages between nodes: on their own, and sent by a faulty node of a simulated cluster.
 
 use std::collections::BTreeMap;
+use std::net::Ipv6Addr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
 use curlew_protocol::message::{BatchBody, Envelope, LaneFetch, LaneHeader, Message, Nack};
+use curlew_protocol::tuning::EFFICIENT_BATCH_BYTES;
 use curlew_protocol::{Action, Event, Now, Replica, ReplicaConfig, StateMachine, Status};
 use curlew_simulator::{Config, DiskFault, Fault, Keys, MachineFactory, Simulator, build_update};
+use curlew_table::{Route, Update};
 use curlew_types::{
     Author, NodeIndex, NodeSet, Request, SignedProposal, TermVote, Vote, WireRequest,
     compute_batch_hash, sign_boot_request,
@@ -21,6 +24,7 @@ const NODE_COUNTS: [NodeIndex; 2] = [4, 10];
 /// Bounds the duration of the sweep. Later bytes are mostly requests and payloads.
 const MAX_SWEEP_OFFSET: u16 = 300;
 const LAST_PHASE: u32 = 3;
+const LANE_UPDATE_COUNT: u32 = 120;
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
 /// The offset of an edit that replaces the whole message.
 const REPLACEMENT_OFFSET: u16 = u16::MAX;
@@ -216,6 +220,20 @@ fn sign_request(simulator: &mut Simulator, phase: u32, ingress: NodeIndex) -> Re
     simulator.sign_updates_as(0, &[build_update(phase, u64::from(ingress) + 1, Some(1))])
 }
 
+/// Returns a request that is too large to be forwarded, so it takes its ingress's lane.
+fn sign_lane_request(simulator: &mut Simulator, ingress: NodeIndex) -> Result<Request> {
+    let next_hops = [1, 2, 3, 4, 5, 6, 7, 8]
+        .map(|host| Ipv6Addr::new(0x2001, 0xdb8, 0, 0, 0, 0, 0, host).into());
+    let route = Route::new(&next_hops, 0)?;
+    let updates = (0..LANE_UPDATE_COUNT).map(|index| Update {
+        route: Some(route.clone()),
+        ..build_update(LAST_PHASE + 1 + index, u64::from(ingress) + 1, None)
+    });
+    let request = simulator.sign_updates_as(0, &Vec::from_iter(updates))?;
+    assert!(request.get_bytes().len() > EFFICIENT_BATCH_BYTES);
+    Ok(request)
+}
+
 /// Takes `subject` through a cold start, a cut link and a rejoin, then lets an honest node with
 /// an empty disk catch up. The honest nodes must commit and converge.
 fn run_scenario(simulator: &mut Simulator, subject: NodeIndex) -> Result<()> {
@@ -228,12 +246,20 @@ fn run_scenario(simulator: &mut Simulator, subject: NodeIndex) -> Result<()> {
             sign_request(simulator, phase, node)?;
         }
     }
+    for node in all_nodes.iter() {
+        sign_lane_request(simulator, node)?;
+    }
     for (index, fault) in (0..).zip([Fault::Heal, Fault::CutTo(neighbor_only), Fault::Isolate]) {
         simulator.apply_fault(subject_only, fault)?;
         simulator.run_for(Duration::from_secs(if index == 0 { 3 } else { 1 }))?;
         for node in [subject, neighbor, ingress] {
             let request = sign_request(simulator, index, node)?;
             simulator.submit_request(node, &request);
+        }
+        // The subject is first the owner of a lane, and then a node that reports another's.
+        if let Some(&owner) = [subject, neighbor].get(index as usize) {
+            let request = sign_lane_request(simulator, owner)?;
+            simulator.submit_request(owner, &request);
         }
         simulator.run_for(Duration::from_secs(1))?;
     }

@@ -1,5 +1,7 @@
 //! An operator's `max_updates_per_second` binds all nodes together.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use curlew_protocol::Refusal;
 use curlew_protocol::message::{BatchBody, Message};
@@ -10,6 +12,8 @@ use crate::{COMMIT_TIMEOUT, SECOND, get_term, start_cluster};
 
 const RATE: u32 = 10;
 const DURATION_S: u32 = 12;
+/// The time within which promise P4a requires `unavailable`.
+const REFUSAL_TIMEOUT: Duration = Duration::from_millis(3300);
 
 #[test]
 fn limit_operator_that_submits_through_all_nodes() -> Result<()> {
@@ -206,4 +210,50 @@ fn drop_refused_request_that_faulty_node_forwards() -> Result<()> {
         "a refused request is decided"
     );
     Ok(())
+}
+
+/// Returns what a node answers to an operator over its limit, `timeout` after its
+/// messages have stopped arriving anywhere. The node still receives certificates.
+fn get_refusal_behind_one_way_cut(node_count: usize, timeout: Duration) -> Result<Refusal> {
+    let (mut simulator, proposer) = start_cluster(Config {
+        operators: Operators {
+            max_updates_per_second: RATE,
+            ..Operators::default()
+        },
+        ..Config::new(node_count, 1)
+    })?;
+    // Heartbeats become rarer once the links are measured.
+    simulator.run_for(8 * SECOND)?;
+    let updates = Vec::from_iter((0..100 * RATE).map(|index| build_update(index, 1, Some(1))));
+    let request = simulator.sign_updates_as(0, &updates)?;
+    simulator.commit_request(proposer, &request, COMMIT_TIMEOUT)?;
+    let ingress = (proposer + 1) % node_count as NodeIndex;
+    let all_nodes = simulator.get_all_processes();
+    simulator.apply_fault(NodeSet::from_node(ingress), Fault::CutTo(all_nodes))?;
+    simulator.run_for(timeout)?;
+    let request = simulator.sign_updates_as(0, &[build_update(0, 2, None)])?;
+    simulator.submit_request(ingress, &request);
+    simulator.run_for(SECOND / 10)?;
+    match simulator.get_reply(&request) {
+        Some(Err(refusal)) => Ok(refusal.clone()),
+        reply => anyhow::bail!("reply is {reply:?}, expected a refusal"),
+    }
+}
+
+#[test]
+fn report_unavailable_to_limited_operator_behind_one_way_cut() -> Result<()> {
+    // Above 24 nodes, a heartbeat's lifetime alone exceeds the timeout.
+    for node_count in [16, 32] {
+        let refusal = get_refusal_behind_one_way_cut(node_count, REFUSAL_TIMEOUT)?;
+        assert!(matches!(refusal, Refusal::Unavailable(_)), "{refusal:?}");
+    }
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "P4a is violated: Overloaded")]
+fn report_unavailable_to_limited_operator_soon_after_one_way_cut() {
+    let refusal = get_refusal_behind_one_way_cut(16, SECOND).unwrap();
+    let is_unavailable = matches!(refusal, Refusal::Unavailable(_));
+    assert!(is_unavailable, "P4a is violated: {refusal:?}");
 }

@@ -187,7 +187,7 @@ The [manual](../README.md#manual) describes the present, and the status says wha
 | [381](381-bgp-ownership.md) | Which routes a gateway may withdraw | Partly replaced by [421](421-bgp-ownership-by-route.md) |
 | [420](420-bgp-exports-lose.md) | An exported route must lose to its source | In use |
 | [421](421-bgp-ownership-by-route.md) | A gateway owns a route, not a signature | In use |
-| [422](422-bgp-path-to-nodes.md) | Keeping a gateway's path to the nodes | In use |
+| [422](422-bgp-path-to-nodes.md) | Keeping a gateway's path to the nodes | Partly replaced by [1301](1301-control-prefixes.md) |
 | [423](423-bgp-error-handling.md) | Decoding UPDATE messages, and when stale routes go | In use |
 | [460](460-version-tags-for-imported-routes.md) | Showing in the table that a route is imported | In use |
 | [385](385-archive-and-revert.md) | The archive, and what a revert restores | In use |
@@ -222,7 +222,8 @@ The [manual](../README.md#manual) describes the present, and the status says wha
 | [124](124-kernel-failover-by-deletion.md) | Kernel failover by deleting a group member | Partly replaced by [301](301-failback-by-redirection.md) |
 | [300](300-next-hop-resolver.md) | One next-hop resolver | In use |
 | [301](301-failback-by-redirection.md) | Kernel failback by redirecting a member | In use |
-| [302](302-pins.md) | The path to the sources | In use |
+| [302](302-pins.md) | The path to the sources | Replaced by [1301](1301-control-prefixes.md) |
+| [1301](1301-control-prefixes.md) | Control prefixes | In use |
 | [396](396-weights-and-backups-in-the-kernel.md) | Weights and backups in the kernel | In use |
 | [442](442-failed-gateways.md) | Gateways that answer no neighbor request | In use |
 | [443](443-sharing-the-kernel.md) | Sharing the kernel with daemons and policy rules | In use |
@@ -565,9 +566,9 @@ The [known issues](../docs/known-issues.md) list those that are still open.
 - [891](891-a-route-covers-an-ipv6-gateway.md) A route covered the host's IPv6 gateway (CN9)
 - [904](904-a-former-source-keeps-its-pin.md) A former IPv6 source kept its pin
 - [950](950-a-tunnel-below-a-bridge-or-in-a-route.md) A route covered the endpoint of a bridge's port or of an encapsulating route
-- [953](953-a-link-restart-outruns-the-pin.md) A link restart outruns the pin of an IPv6 gateway (open)
+- [953](953-a-link-restart-outruns-the-pin.md) A link restart outruns the pin of an IPv6 gateway (ended by [1301](1301-control-prefixes.md))
 - [955](955-an-ipv6-gateway-has-left-its-link.md) A recursive next hop kept an IPv6 gateway that had left its link
-- [957](957-a-route-covers-a-standby-gateway.md) A route covers the gateway of a standby route (open)
+- [957](957-a-route-covers-a-standby-gateway.md) A route covers the gateway of a standby route (ended by [1301](1301-control-prefixes.md))
 - [959](959-an-unrelated-bridge-port-overrides-a-route.md) An unrelated port of a bridge overrode a certified route
 
 ### The BGP gateway
@@ -599,8 +600,8 @@ The [known issues](../docs/known-issues.md) list those that are still open.
 - [956](956-a-new-node-withholds-the-only-path.md) A new node's address made a gateway withhold its only path
 - [958](958-a-working-export-counts-as-unresolved.md) A working export counted as unresolved
 - [970](970-a-new-node-under-a-more-specific-export.md) A new node under a more specific export made a gateway withhold its only path
-- [971](971-an-export-displaces-the-kernel-default-route.md) An exported default route displaces the router's own
-- [972](972-regressions-of-withheld-exports.md) Three regressions of the gateway's protection (open)
+- [971](971-an-export-displaces-the-kernel-default-route.md) An exported default route displaces the router's own (ended by [1301](1301-control-prefixes.md))
+- [972](972-regressions-of-withheld-exports.md) Three regressions of the gateway's protection (ended by [1301](1301-control-prefixes.md))
 
 ### Tests and the manual
 

@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::net::IpAddr;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Result;
-use curlew_client::follower::list_covering_prefixes;
+use curlew_client::control_prefixes::RouteOverrides;
 use curlew_table::{DEFAULT_ORIGIN_ID, Prefix, Route};
 use curlew_types::SelectedTable;
 use netgauze_bgp_pkt::BgpMessage;
@@ -18,31 +18,28 @@ use crate::attributes::{get_family, is_unicast_prefix};
 use crate::claims::Claims;
 use crate::encode::{MAX_UPDATE_PREFIX_COUNT, Path, encode_end_of_rib, encode_update, select_path};
 use crate::handshake::Parameters;
-use crate::host_route::{
-    find_host_route, has_unreachable_route, list_covering_routes, list_host_addresses,
+use crate::protection::{
+    HostAddress, Protection, find_source_address, is_local, list_host_addresses,
 };
-use crate::protection::{Exclusions, ProtectedAddresses};
 use crate::state::SharedState;
 
-/// Interval at which the host's routes to the nodes are looked up.
+/// Interval at which the host's addresses are read.
 const HOST_LOOKUP_INTERVAL: Duration = Duration::from_secs(1);
-/// The interval between dumps of the host's routes, which may be a full table, in durations of a dump.
-const ROUTE_DUMP_INTERVAL_FACTOR: u32 = 10;
 
 /// The Adj-RIB-Out of one session.
 pub struct Exporter {
     parameters: Parameters,
     /// The table from which `sent_paths` was computed.
     table: SelectedTable,
-    protected_addresses: ProtectedAddresses,
-    exclusions: Exclusions,
+    protection: Protection,
+    overrides: RouteOverrides<Prefix>,
+    /// The exportable routes of which nothing is announced.
+    withheld_prefixes: BTreeSet<Prefix>,
     sent_paths: BTreeMap<Prefix, Path>,
-    has_built_updates: bool,
     /// Empty unless the router is on this host.
     router_addresses: BTreeSet<IpAddr>,
     /// The prefixes with a next hop that has entered or left `router_addresses`.
     changed_prefixes: Vec<Prefix>,
-    next_route_dump_time: Option<Instant>,
 }
 
 impl Exporter {
@@ -50,28 +47,22 @@ impl Exporter {
         Self {
             parameters,
             table: SelectedTable::default(),
-            protected_addresses: ProtectedAddresses::default(),
-            exclusions: Exclusions::default(),
+            protection: Protection::default(),
+            overrides: RouteOverrides::new(),
+            withheld_prefixes: BTreeSet::new(),
             sent_paths: BTreeMap::new(),
-            has_built_updates: false,
             router_addresses: BTreeSet::new(),
             changed_prefixes: Vec::new(),
-            next_route_dump_time: None,
         }
     }
 
-    fn update_router_addresses(&mut self) {
-        let Ok(mut addresses) = list_host_addresses() else {
-            return;
-        };
-        let peer = self.parameters.config.peer.ip().to_canonical();
-        if !peer.is_loopback() && !addresses.contains(&peer) {
-            addresses.clear();
-        }
-        // An address in another VRF can be that of a neighbor in this one.
-        addresses.retain(
-            |address| matches!(find_host_route(*address), Ok(Some(route)) if route.is_local),
+    fn update_router_addresses(&mut self, host_addresses: &[HostAddress]) {
+        let is_on_router = is_local(
+            self.parameters.config.peer.ip().to_canonical(),
+            host_addresses,
         );
+        let addresses = host_addresses.iter().filter(|_| is_on_router);
+        let addresses = BTreeSet::from_iter(addresses.map(|host| host.address));
         let changed = &addresses ^ &self.router_addresses;
         if !changed.is_empty() {
             let routes = (self.table.iter_routes()).filter(|(_, route)| {
@@ -84,62 +75,13 @@ impl Exporter {
         self.router_addresses = addresses;
     }
 
-    /// An address without a known route gets the strictest protection.
-    fn find_protected_addresses(
-        &mut self,
-        nodes: &BTreeSet<IpAddr>,
-        state: &SharedState,
-    ) -> ProtectedAddresses {
-        let table = state.select_routes();
-        let mut known_routes = state.known_routes.lock();
-        let nodes = known_routes.add_tunnel_endpoints(nodes);
-        let mut addresses = ProtectedAddresses::new(&nodes, &self.parameters, |address| {
-            let found = find_host_route(address).ok().flatten();
-            // Until this session's first updates, the router may hold the routes of the previous one.
-            let is_earlier_export = (found.as_ref())
-                .and_then(|route| Prefix::new_truncated(address, route.prefix_length).ok())
-                .is_some_and(|prefix| {
-                    !self.has_built_updates
-                        && known_routes.can_be_replaced(address, &prefix)
-                        && find_exported_route(&table, &state.claims.lock(), &prefix).is_some()
-                });
-            known_routes.select_route(address, found, |prefix| {
-                is_earlier_export || self.sent_paths.contains_key(prefix)
-            })
-        });
-        if let Err(error) = known_routes.finish_round() {
-            tracing::error!(%error, "cannot store the host's routes to the nodes");
-            state.monitor.metrics.storage_errors.inc();
-        }
-        drop(known_routes);
-        self.find_unresolved_exports(&mut addresses);
-        addresses
-    }
-
-    fn find_unresolved_exports(&mut self, addresses: &mut ProtectedAddresses) {
-        let is_exported = |prefix: &Prefix| self.sent_paths.contains_key(prefix);
-        let unreachable = Vec::from_iter(addresses.iter_absent_addresses().filter(|&address| {
-            list_covering_prefixes(address).any(|prefix| is_exported(&prefix))
-                && has_unreachable_route(address)
-        }));
-        let start = Instant::now();
-        if unreachable.is_empty() || self.next_route_dump_time.is_some_and(|time| start < time) {
-            return;
-        }
-        match list_covering_routes(&unreachable) {
-            Ok(routes) => addresses.mark_unresolved_exports(&unreachable, routes, is_exported),
-            Err(error) => tracing::warn!(%error, "cannot read the host's routes"),
-        }
-        self.next_route_dump_time = Some(start + start.elapsed() * ROUTE_DUMP_INTERVAL_FACTOR);
-    }
-
     /// Returns the messages that bring the peer to `table`, announcements before withdrawals.
-    /// With `is_refresh` they repeat the unchanged routes. Without `addresses`, the last ones apply.
+    /// With `is_refresh` they repeat the unchanged routes. Without `protection`, the last one applies.
     pub fn build_updates(
         &mut self,
         table: SelectedTable,
         claims: &mut Claims,
-        addresses: Option<ProtectedAddresses>,
+        protection: Option<Protection>,
         is_refresh: bool,
     ) -> Vec<BgpMessage> {
         let mut prefixes = table.list_changed_prefixes(&self.table);
@@ -151,29 +93,24 @@ impl Exporter {
             prefixes.extend(self.sent_paths.keys());
         }
         let get_exported_route = |prefix: &Prefix| find_exported_route(&table, claims, prefix);
-        let addresses = addresses.filter(|addresses| *addresses != self.protected_addresses);
-        if addresses.is_some() || !prefixes.is_empty() {
-            if let Some(addresses) = addresses {
-                self.protected_addresses = addresses;
+        let protection = protection.filter(|protection| *protection != self.protection);
+        let has_new_protection = protection.is_some();
+        if let Some(protection) = protection {
+            let previous = std::mem::replace(&mut self.protection, protection);
+            for protection in [&previous, &self.protection] {
+                prefixes.extend(protection.control_prefixes.iter_prefixes());
             }
-            let exclusions = self
-                .protected_addresses
-                .compute_exclusions(&table, get_exported_route);
-            // Fragments carry the route that they replace, so they change with it.
-            let has_changed_split = prefixes
+        }
+        let controls = &self.protection.control_prefixes;
+        // Fragments carry the route that they replace, so they change with it.
+        if has_new_protection
+            || prefixes
                 .iter()
-                .any(|prefix| exclusions.split.contains(prefix));
-            if has_changed_split || exclusions != self.exclusions {
-                for prefix in exclusions.withheld.difference(&self.exclusions.withheld) {
-                    tracing::warn!(%prefix, "not exporting a route that could cut the path to the nodes; see --node-route");
-                }
-                prefixes.extend(
-                    exclusions
-                        .iter_prefixes()
-                        .chain(self.exclusions.iter_prefixes()),
-                );
-                self.exclusions = exclusions;
-            }
+                .any(|prefix| controls.is_affected_by(*prefix))
+        {
+            prefixes.extend(self.overrides.keys());
+            self.overrides = self.protection.compute_overrides(&table);
+            prefixes.extend(self.overrides.keys());
         }
         prefixes.retain(|prefix| {
             is_unicast_prefix(prefix) && self.parameters.families.contains(&get_family(prefix))
@@ -182,16 +119,18 @@ impl Exporter {
         prefixes.dedup();
 
         let mut groups = BTreeMap::<_, Vec<_>>::new();
-        let mut skipped_prefixes = Vec::new();
+        let (mut skipped_prefixes, mut first_withheld_prefix) = (Vec::new(), None);
         for prefix in prefixes {
-            let Exclusions {
-                withheld,
-                split,
-                fragments,
-            } = &self.exclusions;
-            let split_prefix = fragments.get(&prefix);
-            let route = get_exported_route(split_prefix.unwrap_or(&prefix))
-                .filter(|_| !withheld.contains(&prefix) && !split.contains(&prefix));
+            let overridden = self.overrides.get(&prefix).copied();
+            let split_prefix = overridden.flatten();
+            let mut route = get_exported_route(&split_prefix.unwrap_or(prefix));
+            let omitted_route =
+                route.take_if(|_| overridden == Some(None) || controls.contains(prefix));
+            if omitted_route.is_none() || self.protection.can_split(prefix) {
+                self.withheld_prefixes.remove(&prefix);
+            } else if self.withheld_prefixes.insert(prefix) {
+                first_withheld_prefix.get_or_insert(prefix);
+            }
             let mut path = (route.as_ref())
                 .and_then(|route| select_path(&prefix, route, &self.parameters))
                 .filter(|path| path.is_discard || !self.router_addresses.contains(&path.next_hop));
@@ -210,7 +149,11 @@ impl Exporter {
                 groups.entry(key).or_default().push(prefix);
             }
         }
-        (self.table, self.has_built_updates) = (table, true);
+        self.table = table;
+        if let Some(prefix) = first_withheld_prefix {
+            let withheld_count = self.withheld_prefixes.len();
+            tracing::warn!(%prefix, withheld_count, "not exporting a route that could cut the path to the nodes; see --node-route");
+        }
         if let Some(first_prefix) = skipped_prefixes.first() {
             tracing::warn!(
                 route_count = skipped_prefixes.len(),
@@ -256,21 +199,28 @@ pub async fn export_routes(
             let state = state.clone();
             let build_updates = move || {
                 let nodes = state.source_addresses.borrow().to_set();
-                let addresses = (looked_up_nodes.as_ref() != Some(&nodes)).then(|| {
-                    exporter.update_router_addresses();
-                    exporter.find_protected_addresses(&nodes, &state)
+                let protection = (looked_up_nodes.as_ref() != Some(&nodes)).then(|| {
+                    // Without the host's addresses, every route that covers a node is withheld.
+                    let addresses = list_host_addresses().unwrap_or_default();
+                    exporter.update_router_addresses(&addresses);
+                    Protection::new(
+                        &nodes,
+                        &exporter.parameters,
+                        &addresses,
+                        find_source_address,
+                    )
                 });
                 // A view that is older than the claims could hold a route whose claim has ended.
                 let claims = &mut *state.claims.lock();
                 let table = state.select_routes();
-                let messages = exporter.build_updates(table, claims, addresses, is_refresh);
+                let messages = exporter.build_updates(table, claims, protection, is_refresh);
                 let metrics = &state.monitor.metrics;
                 metrics
                     .exported_routes
                     .set(exporter.sent_paths.len() as i64);
                 metrics
                     .withheld_routes
-                    .set(exporter.exclusions.withheld.len() as i64);
+                    .set(exporter.withheld_prefixes.len() as i64);
                 (messages, exporter, Some(nodes))
             };
             (messages, exporter, looked_up_nodes) = spawn_blocking(build_updates).await?;

@@ -24,9 +24,9 @@ use crate::claims::Claims;
 use crate::directories::get_gateways_directory;
 use crate::handshake::{Connection, HANDSHAKE_TIMEOUT, Parameters, has_notification, open_session};
 use crate::import::{Importer, wait_for_fresh_view};
-use crate::known_routes::KnownRoutes;
 use crate::monitor::{Monitor, build_router};
 use crate::origin_import::OriginImporter;
+use crate::protection::{is_local, list_host_addresses};
 use crate::retry::RETRY_INTERVAL;
 use crate::rib::Rib;
 use crate::session::run_session;
@@ -41,6 +41,7 @@ pub async fn run_gateway(
     client: Client,
     client_config: &ClientConfig,
 ) -> Result<Infallible> {
+    check_control_prefixes(&config, &client)?;
     let directory = get_gateways_directory(&client).join(format!(
         "{}-{}",
         config.peer.ip(),
@@ -91,12 +92,8 @@ pub async fn run_gateway(
         Some(_) => Arc::default(),
         None => claimed_rib.clone(),
     };
-    let routes_path = directory.join(format!("routes-{}", config.router_id));
     let state = SharedState {
         client,
-        known_routes: Arc::new(Mutex::new(block_in_place(|| {
-            KnownRoutes::load(routes_path)
-        })?)),
         rib: monitor.rib.get_or_init(|| rib).clone(),
         claims: Arc::new(Mutex::new(claims)),
         views,
@@ -125,6 +122,24 @@ pub async fn run_gateway(
     tokio::select! {
         Some(result) = tasks.join_next() => result?,
         never = endpoint.run_sessions(&state) => Ok(never),
+    }
+}
+
+fn check_control_prefixes(config: &GatewayConfig, client: &Client) -> Result<()> {
+    if !config.export || !config.control_prefixes.is_empty() {
+        return Ok(());
+    }
+    let host_addresses = list_host_addresses()?;
+    let nodes = client.get_connector().get_node_addresses().iter();
+    match (nodes.map(|node| node.ip().to_canonical())).find(|node| !is_local(*node, &host_addresses)) {
+        Some(node) => Err(Error::InvalidRequest(format!(
+            "--export needs --control-prefix, since the node {node} is on another host: name the next \
+             hops and tunnel endpoints on the way to the nodes, or the nodes' subnet if there are none. \
+             An export that covers these or a node is withheld, unless --node-route names the \
+             router's own route to them"
+        ))
+        .into()),
+        None => Ok(()),
     }
 }
 

@@ -10,9 +10,7 @@ mod encode;
 mod export;
 mod gateway;
 mod handshake;
-mod host_route;
 mod import;
-mod known_routes;
 mod lease;
 mod monitor;
 mod origin_import;
@@ -57,7 +55,10 @@ pub struct GatewayConfig {
     pub export: bool,
     /// The LOCAL_PREF of exported routes on an internal session.
     pub local_preference: u32,
-    /// The router's own most specific routes to the nodes and the gateway, if it is on another host.
+    /// Destinations that no export takes, beside the nodes: the next hops and tunnel endpoints on the
+    /// way to those. An export needs at least one, unless all nodes are on this host.
+    pub control_prefixes: Vec<Prefix>,
+    /// The router's own most specific routes to the control prefixes, the nodes and the gateway.
     pub node_routes: Vec<Prefix>,
     /// How long each side keeps the other's routes after a session has ended without a NOTIFICATION.
     pub grace_period: Duration,

@@ -9,7 +9,6 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::claims::Claims;
-use crate::known_routes::KnownRoutes;
 use crate::monitor::Monitor;
 use crate::rib::Rib;
 
@@ -20,7 +19,6 @@ pub struct SharedState {
     pub claims: Arc<Mutex<Claims>>,
     pub views: watch::Receiver<View>,
     pub source_addresses: watch::Receiver<SourceAddresses>,
-    pub known_routes: Arc<Mutex<KnownRoutes>>,
     pub monitor: Arc<Monitor>,
 }
 

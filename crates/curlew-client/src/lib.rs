@@ -5,6 +5,7 @@ mod client;
 mod computation;
 mod config;
 pub mod connection;
+pub mod control_prefixes;
 mod discovery;
 mod error;
 pub mod fleet;

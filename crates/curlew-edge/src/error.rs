@@ -1,5 +1,5 @@
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -19,6 +19,13 @@ pub enum Error {
         value: String,
         expected: String,
     },
+    #[error(
+        "traffic to the source {address} may pass through {tunnel}, and a certified route that covers \
+         a tunnel's endpoint would cut the relay off: name each endpoint with --control-prefix, or \
+         pass --control-prefix {} if no tunnel leads to a source",
+        curlew_table::Prefix::from(*address)
+    )]
+    UnprotectedTunnel { address: IpAddr, tunnel: String },
     /// The relay's name or labels are invalid.
     #[error(transparent)]
     InvalidIdentity(#[from] curlew_fleet::InvalidReport),

@@ -18,7 +18,7 @@ use crate::decode::FilterReason;
 use crate::encode::{MAX_UPDATE_PREFIX_COUNT, encode_update, select_path};
 use crate::export::Exporter;
 use crate::handshake::Parameters;
-use crate::protection::ProtectedAddresses;
+use crate::protection::Protection;
 
 fn build_exporter(has_extended_next_hop: bool) -> Exporter {
     Exporter::new(Parameters {
@@ -174,8 +174,9 @@ fn export_equal_route_of_other_writer_after_failed_import() {
 fn export_fragments_again_after_change_of_split_route() {
     let mut parameters = build_parameters(65000);
     parameters.config.node_routes = vec![parse_prefix("198.51.0.0/16")];
-    let addresses =
-        ProtectedAddresses::new(&[[198, 51, 100, 1].into()].into(), &parameters, |_| None);
+    let addresses = Protection::new(&[[198, 51, 100, 1].into()].into(), &parameters, &[], |_| {
+        None
+    });
     let (mut exporter, mut claims) = (Exporter::new(parameters), Claims::default());
     for (version, next_hop) in [(1, "10.0.0.1"), (2, "10.0.0.2")] {
         let table = build_table(version, &build_changes(&[("198.51.100.0/31", next_hop)]));

@@ -31,6 +31,7 @@ fn build_config(local_as: u32) -> GatewayConfig {
         accept_blackhole: false,
         export: true,
         local_preference: 0,
+        control_prefixes: Vec::new(),
         node_routes: Vec::new(),
         http_listen: None,
         grace_period: Duration::from_secs(60),

@@ -8,14 +8,12 @@ mod chunk_fetcher;
 mod driver;
 mod freshness;
 mod monitor;
-mod netlink;
 mod replica;
 mod snapshot;
 mod source_addresses;
 mod sources;
 mod subscription;
 mod transfer;
-pub mod tunnel;
 
 use std::collections::HashSet;
 use std::hash::RandomState;
@@ -31,9 +29,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 use self::driver::Driver;
 pub use self::freshness::Freshness;
-pub use self::netlink::split_messages;
 use self::replica::{CertificateReplica, Replica, TableReplica};
-pub use self::source_addresses::{SourceAddresses, list_covering_prefixes, watch_source_addresses};
+pub use self::source_addresses::{SourceAddresses, watch_source_addresses};
 pub use self::sources::Source;
 use self::sources::{PROBE_TIMEOUT, Sources};
 pub use self::subscription::{Subscription, UnverifiedUpdate};

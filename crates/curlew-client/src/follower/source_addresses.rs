@@ -5,7 +5,6 @@ use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
-use curlew_table::Prefix;
 use tokio::net::lookup_host;
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -30,19 +29,11 @@ pub struct SourceAddresses {
 
 impl SourceAddresses {
     pub fn to_set(&self) -> BTreeSet<IpAddr> {
-        (self.iter_servers().map(SocketAddr::ip))
+        (self.upstream_relays.values().flatten().chain(&self.nodes))
+            .map(SocketAddr::ip)
             .chain(self.name_servers.iter().copied())
             .map(|address| address.to_canonical())
             .collect()
-    }
-
-    /// Yields the upstream relays, and then the nodes.
-    pub fn iter_servers(&self) -> impl Iterator<Item = &SocketAddr> {
-        self.upstream_relays.values().flatten().chain(&self.nodes)
-    }
-
-    pub fn get_name_servers(&self) -> &[IpAddr] {
-        &self.name_servers
     }
 
     /// Lists the addresses of `source` itself, without the name servers.
@@ -56,14 +47,10 @@ impl SourceAddresses {
         (servers.iter().map(|server| server.ip().to_canonical())).collect()
     }
 
-    /// Returns the addresses by `HOST:PORT`. A name has none until it has resolved.
-    pub fn get_upstream_relays(&self) -> &BTreeMap<String, Vec<SocketAddr>> {
-        &self.upstream_relays
-    }
-
-    /// Whether the last lookup of every name has failed.
-    pub fn is_name_lookup_failing(&self) -> bool {
-        self.is_name_lookup_failing
+    /// Lists the name servers if the last lookup of every name has failed.
+    pub fn list_unreachable_name_servers(&self) -> Vec<IpAddr> {
+        let servers = self.name_servers.iter().map(IpAddr::to_canonical);
+        servers.filter(|_| self.is_name_lookup_failing).collect()
     }
 }
 
@@ -135,10 +122,4 @@ async fn read_name_servers() -> Vec<IpAddr> {
         }));
     }
     servers
-}
-
-/// Returns the prefixes whose routes can redirect `address`, the longest first.
-pub fn list_covering_prefixes(address: IpAddr) -> impl Iterator<Item = Prefix> {
-    let lengths = (0..=Prefix::from(address).get_length()).rev();
-    lengths.filter_map(move |length| Prefix::new_truncated(address, length).ok())
 }

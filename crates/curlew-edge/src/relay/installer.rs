@@ -135,7 +135,7 @@ impl Installer {
                 Ok(()) = adoptions.changed() => adoptions.borrow_and_update().clone(),
                 () = inbox.failure.notified() => {
                     // The follower's status reports the error.
-                    // With a kernel table, the search may have preceded the pins.
+                    // With a kernel table, the search may have preceded the removal of a wrong route.
                     let has_kernel_table = self.state.kernel_status.lock().is_loading;
                     if self.catch_up.is_some() && !has_kernel_table {
                         self = self.run_blocking(Self::end_catch_up).await?;

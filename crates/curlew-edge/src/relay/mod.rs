@@ -24,6 +24,7 @@ use curlew_client::fleet::{RelayReport, Reporter};
 use curlew_client::follower::{Follower, FollowerConfig, FollowerStatus, Freshness};
 use curlew_server::{ViewPublisher, serve_http};
 use curlew_storage::view_store::ViewStore;
+use curlew_table::Prefix;
 use curlew_types::{Certificate, ReaderProfile, SelectedTable, View};
 use parking_lot::{Mutex, RwLock};
 use tokio::net::TcpListener;
@@ -66,6 +67,9 @@ pub struct RelayConfig {
     pub probes: Vec<SocketAddr>,
     /// Keeps a Linux routing table equal to the view.
     pub kernel: Option<KernelConfig>,
+    /// Further destinations that no kernel route of the relay takes, such as a tunnel's endpoints.
+    /// Without any, the relay refuses a host on which a tunnel may lead to its sources.
+    pub control_prefixes: Vec<Prefix>,
 }
 
 impl RelayConfig {
@@ -90,6 +94,7 @@ impl RelayConfig {
             max_age: Self::DEFAULT_MAX_AGE,
             probes: Vec::new(),
             kernel: None,
+            control_prefixes: Vec::new(),
         }
     }
 }
@@ -167,7 +172,8 @@ impl State {
     fn get_last_error(&self) -> Option<String> {
         let storage_error = self.storage_errors.lock().values().next_back().cloned();
         let follower = self.follower_status.borrow().clone();
-        let kernel_error = self.kernel_status.lock().last_error.clone();
+        let kernel = self.kernel_status.lock();
+        let kernel_error = kernel.last_error.clone().or(kernel.tunnel_error.clone());
         storage_error.or(match follower.source {
             Some(_) => kernel_error.or(follower.last_error),
             None => follower.last_error.or(kernel_error),
@@ -203,8 +209,6 @@ impl Relay {
         identity.check_fields()?;
         config.follower.chunk_directory = Some(config.data_directory.clone());
         let connector = config.follower.get_connector().clone();
-        let http_listener = bind_listener("HTTP", config.http_listen).await?;
-        let grpc_listener = bind_listener("gRPC", config.grpc_listen).await?;
         // The chain's files in this directory are named only by their epoch.
         let (directory, cluster) = (
             config.data_directory.clone(),
@@ -231,7 +235,7 @@ impl Relay {
                 StateFile::load(directory)?,
             ))
         };
-        let (store, reports, pin_file) = spawn_blocking(open_files)
+        let (store, reports, gateway_file) = spawn_blocking(open_files)
             .await
             .map_err(io::Error::from)??;
 
@@ -277,12 +281,16 @@ impl Relay {
                 kernel,
                 &config.follower,
                 &config.probes,
-                pin_file,
+                &config.control_prefixes,
+                gateway_file,
             )
             .await?;
         } else if let Err(error) = relay.start_host_monitor(None).await {
             tracing::warn!(%error, "cannot follow the host's links; lookups ignore a carrier loss");
         }
+        // A port that is bound before it is served would leave its clients waiting.
+        let http_listener = bind_listener("HTTP", config.http_listen).await?;
+        let grpc_listener = bind_listener("gRPC", config.grpc_listen).await?;
         if let Some((listener, address)) = grpc_listener {
             let server =
                 grpc::start_server(listener.into_std()?, connector.clone(), Arc::clone(&state))?;

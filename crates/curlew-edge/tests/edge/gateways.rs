@@ -114,7 +114,7 @@ async fn avoid_gateway_until_it_answers_again() {
 
 #[tokio::test(flavor = "multi_thread")]
 #[cfg_attr(feature = "ignore-kernel-tests", ignore)]
-async fn move_pin_from_failed_gateway_when_views_stop() {
+async fn move_source_from_failed_gateway_and_back() {
     if !enter_namespace() {
         return;
     }

@@ -1,5 +1,6 @@
 //! Servers, followers and relays on loopback sockets, with views certified by real keys.
 
+mod control_traffic;
 mod epochs;
 mod faulty_server;
 mod fixture;
@@ -13,7 +14,6 @@ mod limits;
 mod namespace;
 mod nexthop_ids;
 mod origins;
-mod pins;
 mod relay;
 mod resolver;
 mod route_types;

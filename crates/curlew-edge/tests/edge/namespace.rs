@@ -30,6 +30,7 @@ pub fn enter_namespace() -> bool {
 }
 
 /// For a `should_panic` test. Panics with `expected` once the run in the namespace has done so.
+#[allow(dead_code, reason = "the tests of the command line share this file")]
 pub fn enter_namespace_or_panic(expected: &str) {
     // The output of a run that fails for another reason quotes `expected` too.
     let is_inside = std::panic::catch_unwind(enter_namespace).expect("the run has another result");

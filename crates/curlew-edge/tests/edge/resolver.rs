@@ -332,9 +332,12 @@ async fn keep_path_to_sources() {
     wait_for_agreement(&relay, "2001:db8::2", "fd01::9").await;
     check_sources().await;
 
-    // A relay that has neither pins nor a view finds the wrong routes of its previous run.
+    // A relay that has no view finds the wrong routes of its previous run.
     relay.stop().await;
-    run_commands(&["route delete 198.51.100.1", "route delete 2001:db8::1"]);
+    run_commands(&[
+        "route add blackhole 198.51.100.0/24 proto 203 metric 2030",
+        "route add 2001:db8::/32 via fd01::9 proto 203 metric 2030",
+    ]);
     std::fs::remove_dir_all(&router.directory).unwrap();
     router.server = router.fixture.start_server(1, build_options());
     let relay = router.start_relay().await;
@@ -396,7 +399,7 @@ async fn keep_certified_path_to_sources_without_host_path() {
     wait_for_kernel("192.0.2.1", "10.0.1.2").await;
     assert_eq!(get_kernel_gateway("198.51.100.1"), "10.0.1.1");
 
-    // No view follows this one, so after 30 s the pin tries the new route.
+    // No view follows this one, so after 30 s the relay tries the new route.
     router.publish_routes(&["0.0.0.0/0 10.0.1.3"]);
     wait_until(async || get_kernel_gateway("198.51.100.1") == "10.0.1.3").await;
 }

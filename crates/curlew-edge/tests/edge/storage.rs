@@ -428,7 +428,7 @@ async fn refuse_and_keep_files_of_newer_release() {
         ("log-0", add_frame(log, b"unknown record")),
         ("snapshot", add_frame(snapshot_header, &unknown_delta)),
         ("served-height", encode_header(b"CURLEWHT", 2)),
-        ("pins", encode_header(b"CURLEWPN", 2)),
+        ("ipv6-gateways", encode_header(b"CURLEWGW", 2)),
         (
             "down-next-hops",
             add_frame(encode_header(b"CURLEWNH", 1), b"unknown record"),

@@ -51,7 +51,15 @@ pub struct BgpArguments {
     /// The LOCAL_PREF of exported routes over iBGP; keep it below that of every imported route [default: 0]
     #[arg(long, value_name = "N", requires = "export")]
     local_preference: Option<u32>,
-    /// The most specific route to a node that a router on another host has by itself; repeatable
+    /// Export nothing that takes this prefix: the next hops and tunnel endpoints on the way to the nodes; required unless all nodes are on this host
+    #[arg(
+        long = "control-prefix",
+        value_name = "PREFIX",
+        value_delimiter = ',',
+        requires = "export"
+    )]
+    control_prefixes: Vec<Prefix>,
+    /// The router's own, permanent, most specific route to a node or a control prefix, so that routes which cover those can be exported; repeatable
     #[arg(long = "node-route", value_name = "PREFIX", requires = "export")]
     node_routes: Vec<Prefix>,
     /// Serve /metrics and /ready over HTTP at this address, without authentication
@@ -108,6 +116,7 @@ pub fn run_bgp(arguments: BgpArguments, options: &GlobalOptions) -> anyhow::Resu
         accept_blackhole: arguments.accept_blackhole,
         export: arguments.export,
         local_preference: arguments.local_preference.unwrap_or(0),
+        control_prefixes: arguments.control_prefixes,
         node_routes: arguments.node_routes,
         http_listen: (arguments.http_listen)
             .map(|text| resolve_address("--http-listen", &text))

@@ -9,6 +9,7 @@ use anyhow::Context;
 use clap::{Args, Subcommand};
 use curlew_client::{ClientConfig, Connector};
 use curlew_edge::{Error, KernelConfig, RelayConfig, RemovedCounts};
+use curlew_table::Prefix;
 use serde_json::json;
 
 use crate::exit::Failure;
@@ -71,6 +72,14 @@ pub struct EdgeArguments {
     /// Install only next hops that carry traffic, for a routing daemon that learns the table; a failover then rewrites each route
     #[arg(long, requires = "kernel_table")]
     kernel_hide_backups: bool,
+    /// Keep certified routes off this prefix, as off the sources: the endpoints of tunnels that lead to those
+    #[arg(
+        long = "control-prefix",
+        value_name = "PREFIX",
+        value_delimiter = ',',
+        requires = "kernel_table"
+    )]
+    control_prefixes: Vec<Prefix>,
 }
 
 /// A failure is not a usage error: a service manager must retry until the resolver is up.
@@ -140,6 +149,7 @@ pub fn run_edge(arguments: EdgeArguments, options: &GlobalOptions) -> anyhow::Re
         labels: collect_labels(arguments.labels)?,
         region: Some(client_config.region),
         probes: arguments.probe,
+        control_prefixes: arguments.control_prefixes,
         kernel: arguments.kernel_table.map(|table_id| KernelConfig {
             table_id,
             protocol: arguments.kernel_protocol,
@@ -171,9 +181,9 @@ fn clean_kernel(config: KernelConfig, json: bool) -> anyhow::Result<()> {
 
 fn classify_error(error: Error) -> anyhow::Error {
     match error {
-        Error::InvalidValue { .. } | Error::InvalidIdentity(_) => {
-            Failure::InvalidInput.with_message(error)
-        }
+        Error::InvalidValue { .. }
+        | Error::InvalidIdentity(_)
+        | Error::UnprotectedTunnel { .. } => Failure::InvalidInput.with_message(error),
         _ => error.into(),
     }
 }

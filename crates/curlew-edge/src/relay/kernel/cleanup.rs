@@ -38,7 +38,7 @@ pub fn remove_kernel_routes(config: KernelConfig) -> Result<RemovedCounts> {
         let listing = list_routes(config, 0)?;
         groups.exclude_groups(&listing.other_object_ids);
         let mut prefixes = Vec::from_iter(listing.routes.into_keys());
-        // The pins are host routes, and protect the host's connections until the end.
+        // The routes of control addresses are host routes, and carry the host's connections until the end.
         prefixes.sort_by_key(|prefix| *prefix == Prefix::from(prefix.get_address()));
         match delete_routes(&netlink, &config, &prefixes)? {
             0 => break,

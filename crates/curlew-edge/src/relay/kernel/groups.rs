@@ -227,7 +227,7 @@ impl Groups {
         let previous_groups = std::mem::take(&mut self.groups);
         (self.foreign_ids, self.is_rejecting_groups) = Default::default();
         let mut weights = Vec::new();
-        for (id, protocol, object, _) in objects.into_iter().filter(|(id, ..)| ids.contains(id)) {
+        for (id, protocol, object) in objects.into_iter().filter(|(id, ..)| ids.contains(id)) {
             let is_own = protocol == self.config.protocol && !self.other_relay_ids.contains(&id);
             match object.filter(|_| is_own) {
                 Some(Nexthop::Path(path)) => {

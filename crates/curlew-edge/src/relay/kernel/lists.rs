@@ -17,7 +17,7 @@ use foldhash::HashMap;
 use super::groups::{Groups, Member, list_members, list_weighted_members};
 use super::mirror::RouteMap;
 use super::status::ErrorReporter;
-use crate::relay::netlink::route::{Action, ForwardingPath, SizeLimits};
+use crate::relay::netlink::route::{Action, ForwardingPath};
 use crate::relay::resolver::{Resolution, Resolver};
 
 /// With more incomplete groups, moving their routes to new groups is faster than replacing each group.
@@ -299,10 +299,7 @@ impl Lists {
             } else if self.hide_backups {
                 return Some(Action::Forward(Arc::new(path)));
             } else if path.gateway.as_slice() == next_hops {
-                // A single neighbor has no other path to move to, and an object has no size limits.
-                if path.size_limits != SizeLimits::default() {
-                    return Some(Action::Forward(Arc::new(path)));
-                }
+                // A single neighbor has no other path to move to.
                 vec![Member::new_tail(path)]
             } else {
                 list_members(next_hops, path, resolver)

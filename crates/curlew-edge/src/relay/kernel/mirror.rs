@@ -1,10 +1,9 @@
 //! What the kernel holds of the relay's routes. The synchronizer writes it, and lookups read it.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::net::IpAddr;
 
-use curlew_client::follower::list_covering_prefixes;
-use curlew_table::Prefix;
+use curlew_table::{Prefix, iter_covering_prefixes};
 
 use crate::relay::Resolution;
 use crate::relay::netlink::route::{Action, ForwardingPath};
@@ -16,20 +15,23 @@ pub(in crate::relay) struct KernelMirror {
     pub(super) routes: RouteMap,
     /// The prefixes whose entry in `routes` the kernel has not acknowledged yet.
     pub(super) unconfirmed_prefixes: Vec<Prefix>,
+    /// The prefixes whose entry in `routes` stands for a less specific route.
+    pub(super) fragments: BTreeSet<Prefix>,
     /// The paths that carry the traffic of each nexthop object.
     pub(super) object_paths: HashMap<u32, Vec<ForwardingPath>>,
 }
 
 impl KernelMirror {
-    /// Returns whether the relay's route to `prefix` is its longest match of `address`, and does what
+    /// Returns whether the relay's route to `prefix`, or a fragment of it, is its longest match of `address`, and does what
     /// `resolution` says.
     pub fn has_route(&self, address: IpAddr, prefix: Prefix, resolution: Resolution) -> bool {
         let is_as_specific = |other: &Prefix| other.get_length() >= prefix.get_length();
         let is_unconfirmed = (self.unconfirmed_prefixes.iter())
             .any(|other| is_as_specific(other) && other.contains_address(address));
-        let longest_match = (list_covering_prefixes(address).take_while(is_as_specific))
+        let longest_match = (iter_covering_prefixes(address).take_while(is_as_specific))
             .find_map(|other| self.routes.get_key_value(&other))
-            .filter(|(other, _)| **other == prefix && !is_unconfirmed);
+            .filter(|(other, _)| **other == prefix || self.fragments.contains(other))
+            .filter(|_| !is_unconfirmed);
         let Some((_, action)) = longest_match else {
             return false;
         };

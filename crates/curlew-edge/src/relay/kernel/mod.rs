@@ -4,14 +4,15 @@ mod backlog;
 mod changes;
 mod cleanup;
 mod compatibility_mode;
+mod control_routes;
+mod fallback_paths;
 mod groups;
 mod lists;
 mod mirror;
-mod pin_paths;
-mod pins;
 mod routes;
 mod status;
 mod synchronizer;
+mod tunnel_check;
 
 use std::io;
 use std::net::{IpAddr, Ipv4Addr};
@@ -25,12 +26,12 @@ use curlew_table::Prefix;
 use tokio::sync::{mpsc, watch};
 
 pub use self::cleanup::{RemovedCounts, remove_kernel_routes};
+use self::control_routes::{ControlRoutes, Ipv6Gateways};
 pub(super) use self::mirror::KernelMirror;
-use self::pin_paths::StoredPins;
-use self::pins::Pins;
 use self::routes::delete_route;
 pub use self::status::KernelStatus;
 use self::synchronizer::Synchronizer;
+use self::tunnel_check::{check_tunnels, has_ipsec_policy};
 use super::Relay;
 use super::netlink::Netlink;
 use super::resolver::KernelWriter;
@@ -132,7 +133,8 @@ pub(super) async fn start_synchronizer(
     config: KernelConfig,
     follower: &FollowerConfig,
     probes: &[std::net::SocketAddr],
-    pin_file: Arc<StateFile<StoredPins>>,
+    control_prefixes: &[Prefix],
+    gateway_file: Arc<StateFile<Ipv6Gateways>>,
 ) -> Result<()> {
     let netlink = open_netlink(&config)?;
     let id_lock = lock_nexthop_ids(&config)?;
@@ -147,14 +149,20 @@ pub(super) async fn start_synchronizer(
     relay.start_host_monitor(Some(writer)).await?;
     let (sources, source_task) = watch_source_addresses(follower);
     relay.spawn_task(source_task);
-    let pins = Pins::new(config.table_id, probes, Arc::clone(&pin_file));
-    relay.store_changes(pin_file);
+    let checks_tunnels = control_prefixes.is_empty();
+    if checks_tunnels {
+        let host = Arc::clone(&relay.state.resolver.borrow().host);
+        check_tunnels(&sources.borrow().to_set(), &host, has_ipsec_policy())?;
+    }
+    let control = ControlRoutes::new(config, control_prefixes, probes, Arc::clone(&gateway_file));
+    relay.store_changes(gateway_file);
     let state = Arc::clone(&relay.state);
     state.kernel_status.lock().is_loading = true;
     let mirror = Arc::clone(state.kernel_mirror.get_or_init(Arc::default));
     Ok(relay.spawn_thread_task("kernel", async move || {
         let _id_lock = id_lock;
-        let synchronizer = Synchronizer::load(config, netlink, pins, mirror, state)?;
+        let synchronizer =
+            Synchronizer::load(config, netlink, control, checks_tunnels, mirror, state)?;
         synchronizer
             .synchronize_routes(foreign_changes, sources, gateway_sender)
             .await

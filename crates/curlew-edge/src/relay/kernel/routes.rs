@@ -105,6 +105,10 @@ impl Routes {
         RwLockReadGuard::map(self.mirror.read(), |mirror| &mirror.routes)
     }
 
+    pub fn set_fragments(&self, fragments: BTreeSet<Prefix>) {
+        self.mirror.write().fragments = fragments;
+    }
+
     /// Records that another program has changed the route to `prefix`.
     pub fn forget_route(&mut self, prefix: Prefix) {
         self.unlisted.remove(&prefix);

@@ -25,7 +25,10 @@ pub struct KernelStatus {
     pub unresolved_route_count: usize,
     /// With the reason.
     pub unresolved_next_hops: BTreeMap<IpAddr, &'static str>,
+    /// The first address of each control prefix that bypasses a certified route.
     pub pinned_addresses: Vec<IpAddr>,
+    /// Set while a tunnel that has appeared since the start would make the relay refuse to start.
+    pub tunnel_error: Option<String>,
     pub error_count: u64,
     /// The last error since every failed request was last tried again.
     pub last_error: Option<String>,

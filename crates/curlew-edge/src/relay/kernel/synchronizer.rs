@@ -1,30 +1,34 @@
 //! Applies each change of the view, the resolver or the kernel, the most urgent work first.
 
 use std::io;
+use std::net::IpAddr;
 use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_client::follower::{FollowerStatus, Source, SourceAddresses};
+use curlew_client::follower::SourceAddresses;
 use curlew_table::Prefix;
 use curlew_types::{SelectedTable, View};
 use foldhash::HashMap;
 use futures::future::OptionFuture;
 use parking_lot::RwLock;
 use tokio::sync::{mpsc, oneshot, watch};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, interval, sleep_until};
 
 use super::KernelConfig;
 use super::backlog::{Backlog, ViewToken};
 use super::changes::iter_changes;
+use super::control_routes::ControlRoutes;
+use super::fallback_paths::{FallbackInputs, FallbackPaths, ROTATION_INTERVAL};
 use super::groups::Groups;
 use super::lists::{Lists, SharedAction};
-use super::mirror::{KernelMirror, RouteMap};
-use super::pins::{PinInputs, Pins};
+use super::mirror::KernelMirror;
 use super::routes::{RouteListing, Routes, list_routes};
 use super::status::ErrorReporter;
+use super::tunnel_check::check_tunnels;
 use crate::relay::netlink::Netlink;
 use crate::relay::netlink::ipv6_turns::Turn;
+use crate::relay::netlink::route::Action;
 use crate::relay::resolver::{ForeignChange, Resolver, UsedGateways};
 use crate::relay::{State, spawn_thread};
 
@@ -35,13 +39,8 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(60);
 /// Longest wait for a dump's turn to end before the inputs are read again.
 const TURN_TIMEOUT: Duration = Duration::from_millis(10);
 const AUDIT_RETRY_DELAY: Duration = Duration::from_secs(1);
-/// Time without a view after which the pins leave failed gateways. It exceeds a change of source.
-const STALL_TIMEOUT: Duration = Duration::from_secs(5);
-/// Time without a view after which all pins try other paths. It exceeds the follower's longest backoff.
-const ROTATION_INTERVAL: Duration = Duration::from_secs(30);
-/// Time for which a rotation takes pins off a host path that looks healthy. It exceeds the follower's
-/// longest backoff plus one search.
-const TRIAL_DURATION: Duration = Duration::from_secs(10);
+/// Interval at which the fallback paths follow the time without a view, and the follower's status.
+const FALLBACK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A pass over the whole table, in key order, that writes each route that differs from the kernel's.
 struct Sweep {
@@ -66,13 +65,17 @@ pub(super) struct Synchronizer {
     epoch: u64,
     resolver: Resolver,
     sources: SourceAddresses,
-    /// As of the last computation of the pins.
-    subscribed_source: Option<Source>,
     lists: Lists,
     routes: Routes,
-    pins: Pins,
-    /// They take precedence over the view's routes.
-    pinned_routes: RouteMap,
+    control: ControlRoutes,
+    fallbacks: FallbackPaths,
+    /// Set when an input of `control` or `fallbacks` has changed.
+    is_control_outdated: bool,
+    checks_tunnels: bool,
+    /// The gateways of `control` and `fallbacks`.
+    control_gateways: Vec<IpAddr>,
+    has_gateway_change: bool,
+    last_view_at: Instant,
     /// Prefixes that a view or another program has changed.
     backlog: Backlog,
     /// The newest action of the prefixes that views have queued, which saves a lookup in the table.
@@ -82,7 +85,6 @@ pub(super) struct Synchronizer {
     next_sweep: Option<SweepRequest>,
     /// Of the views whose leases or drains take effect only once the groups are repaired.
     repair_tokens: Vec<ViewToken>,
-    is_stalled: bool,
     audit: Option<oneshot::Receiver<io::Result<RouteListing>>>,
     /// Set after a change that may have altered routes without a notification.
     audit_at: Option<Instant>,
@@ -93,7 +95,8 @@ impl Synchronizer {
     pub fn load(
         config: KernelConfig,
         netlink: Netlink,
-        pins: Pins,
+        control: ControlRoutes,
+        checks_tunnels: bool,
         mirror: Arc<RwLock<KernelMirror>>,
         state: Arc<State>,
     ) -> io::Result<Self> {
@@ -109,18 +112,21 @@ impl Synchronizer {
             epoch: 0,
             resolver: Resolver::default(),
             sources: SourceAddresses::default(),
-            subscribed_source: None,
             routes: Routes::new(netlink, config, listing, mirror, errors.clone())?,
             lists: Lists::new(groups, config.hide_backups, errors.clone()),
             errors,
-            pins,
-            pinned_routes: RouteMap::new(),
+            control,
+            fallbacks: FallbackPaths::default(),
+            is_control_outdated: true,
+            checks_tunnels,
+            control_gateways: Vec::new(),
+            has_gateway_change: false,
+            last_view_at: Instant::now(),
             backlog: Backlog::default(),
             queued_actions: HashMap::default(),
             sweep: None,
             next_sweep: None,
             repair_tokens: Vec::new(),
-            is_stalled: false,
             audit: None,
             audit_at: None,
             retry_at: Instant::now() + RETRY_INTERVAL,
@@ -139,12 +145,10 @@ impl Synchronizer {
         let resolver = resolvers.borrow_and_update().clone();
         self.change_resolver(resolver);
         self.sources = sources.borrow_and_update().clone();
-        let mut statuses = self.state.follower_status.clone();
-        let (mut changes, mut stalled_at) = (Vec::new(), Instant::now() + STALL_TIMEOUT);
-        let (mut rotate_at, mut pin_gateways) = (Instant::now() + ROTATION_INTERVAL, Vec::new());
-        let mut turn = None;
+        let (mut changes, mut turn) = (Vec::new(), None);
+        let mut fallback_timer = interval(FALLBACK_INTERVAL);
+        self.write_control_routes()?;
         loop {
-            let mut is_input = true;
             tokio::select! {
                 1.. = foreign_changes.recv_many(&mut changes, usize::MAX) => {
                     changes.drain(..).for_each(|change| self.handle_foreign_change(change));
@@ -153,45 +157,33 @@ impl Synchronizer {
                     let resolver = resolvers.borrow_and_update().clone();
                     self.change_resolver(resolver);
                 }
-                Ok(()) = sources.changed() => self.sources = sources.borrow_and_update().clone(),
-                true = wait_for_other_source(&mut statuses, &self.subscribed_source) => {}
+                Ok(()) = sources.changed() => {
+                    (self.sources, self.is_control_outdated) = (sources.borrow_and_update().clone(), true);
+                }
+                _ = fallback_timer.tick() => {
+                    self.is_control_outdated |= self.fallbacks.has_probe() || self.last_view_at.elapsed() >= ROTATION_INTERVAL;
+                }
                 Some(result) = OptionFuture::from(self.audit.as_mut()) => self.finish_audit(result.map_err(io::Error::other)?)?,
                 Some(()) = OptionFuture::from(self.audit_at.map(sleep_until)), if self.audit.is_none() => self.start_audit()?,
                 () = sleep_until(self.retry_at) => self.retry_requests(),
                 Ok(()) = views.changed() => {
-                    (self.is_stalled, stalled_at) = (false, Instant::now() + STALL_TIMEOUT);
-                    rotate_at = Instant::now() + ROTATION_INTERVAL;
-                    self.pins.end_trial();
                     let view = views.borrow_and_update().clone();
                     view.iter().for_each(|(view, table)| self.change_view(view, table));
                 }
-                () = sleep_until(stalled_at), if !self.is_stalled => self.is_stalled = true,
-                () = sleep_until(rotate_at) => {
-                    rotate_at = Instant::now() + ROTATION_INTERVAL;
-                    self.pins.rotate_paths();
-                }
-                () = sleep_until(rotate_at - ROTATION_INTERVAL + TRIAL_DURATION), if self.pins.is_in_trial() => self.pins.end_trial(),
-                () = tokio::task::yield_now(), if self.has_work() => is_input = false,
+                () = tokio::task::yield_now(), if self.has_work() => {}
             }
-            if is_input {
-                self.write_pins()?;
-            }
+            self.write_control_routes()?;
             if self.has_work() {
                 turn = turn.or_else(|| Turn::try_acquire(TURN_TIMEOUT));
                 if turn.is_some() {
                     self.write_next_batch()?;
                 }
-                if !self.has_work() {
-                    self.write_pins()?;
-                }
             }
             turn.take_if(|turn| turn.is_over() || !self.has_work());
-            let previous =
-                std::mem::replace(&mut pin_gateways, self.pins.list_gateways(&self.resolver));
             if self.table.is_some()
-                && (self.lists.take_gateway_change() || previous != pin_gateways)
+                && (self.lists.take_gateway_change() | std::mem::take(&mut self.has_gateway_change))
             {
-                let gateways = self.lists.iter_gateways().chain(&pin_gateways);
+                let gateways = self.lists.iter_gateways().chain(&self.control_gateways);
                 used_gateways.send_replace(Some(gateways.copied().collect()));
             }
             self.publish_status();
@@ -202,12 +194,13 @@ impl Synchronizer {
         match change {
             ForeignChange::Route(prefix) => {
                 self.routes.forget_route(prefix);
+                self.is_control_outdated |= self.control.is_affected_by(prefix);
                 self.backlog.add_write(vec![prefix], ViewToken::default());
             }
             // A route that uses a group is deleted only with it, which `load_objects` finds.
             ForeignChange::LinkRoutes
                 if self.table.is_some()
-                    && self.pinned_routes.is_empty()
+                    && self.fallbacks.is_empty()
                     && !self.lists.has_direct_routes() => {}
             ForeignChange::LinkRoutes | ForeignChange::AnyRoute => {
                 self.audit_at = Some(Instant::now())
@@ -228,11 +221,12 @@ impl Synchronizer {
         if !Arc::ptr_eq(&resolver.host.interfaces, &self.resolver.host.interfaces) {
             self.load_objects();
         }
-        self.resolver = resolver;
+        (self.resolver, self.is_control_outdated) = (resolver, true);
         self.lists.update_lists(&self.resolver);
     }
 
     fn change_view(&mut self, view: &View, table: &SelectedTable) {
+        self.last_view_at = Instant::now();
         let token = self.backlog.add_view(view.get_certificate().clone());
         let epoch = view.get_height().epoch;
         let is_same_epoch = std::mem::replace(&mut self.epoch, epoch) == epoch;
@@ -259,6 +253,7 @@ impl Synchronizer {
                 self.lists.remove_route(prefix, candidates);
             }
             self.queued_actions.insert(prefix, action);
+            self.is_control_outdated |= self.control.is_affected_by(prefix);
             writes.entry(change.write_id).or_default().push(prefix);
         }
         for prefixes in writes.into_values() {
@@ -273,6 +268,8 @@ impl Synchronizer {
     }
 
     fn request_sweep(&mut self, route_count: usize, tokens: impl IntoIterator<Item = ViewToken>) {
+        // What needs a sweep can also have changed the actions of fragments.
+        self.is_control_outdated = true;
         let request = self.next_sweep.get_or_insert_default();
         request.changed_route_count += route_count;
         request.tokens.extend(tokens);
@@ -309,30 +306,63 @@ impl Synchronizer {
         Ok(())
     }
 
-    fn write_pins(&mut self) -> io::Result<()> {
-        let status = self.state.follower_status.borrow().clone();
-        self.subscribed_source = status.source;
-        let pinned_routes = self.pins.compute_routes(&PinInputs {
+    /// Must precede every other write, which `control` filters.
+    fn write_control_routes(&mut self) -> io::Result<()> {
+        if !std::mem::take(&mut self.is_control_outdated) {
+            return Ok(());
+        }
+        let (installed, host) = (self.routes.get_installed(), &self.resolver.host);
+        let (status, sources) = (
+            self.state.follower_status.borrow().clone(),
+            self.sources.to_set(),
+        );
+        self.fallbacks.update_paths(&FallbackInputs {
             sources: &self.sources,
-            subscribed_addresses: (self.subscribed_source.iter())
-                .flat_map(|source| self.sources.list_addresses(source))
-                .collect(),
-            unreachable_addresses: (status.unreachable_sources.iter())
-                .flat_map(|source| self.sources.list_addresses(source))
-                .collect(),
+            status: &status,
             table: self.table.as_ref(),
-            installed: &self.routes.get_installed(),
+            installed: &installed,
             resolver: &self.resolver,
-            is_stalled: self.is_stalled,
+            time_without_view: self.last_view_at.elapsed(),
         });
-        let previous = std::mem::replace(&mut self.pinned_routes, pinned_routes.clone());
-        let released = previous
-            .into_keys()
-            .filter(|pin| !pinned_routes.contains_key(pin));
-        self.backlog
-            .add_write(released.collect(), ViewToken::default());
-        let routes = (pinned_routes.into_iter()).map(|(prefix, action)| (prefix, Some(action)));
-        self.routes.write_routes(routes).map(drop)
+        // Before the first view, the routes of an earlier run may cover the sources.
+        let get_action = |prefix| match &self.table {
+            Some(table) => self
+                .lists
+                .get_action(prefix, table.get_candidates(&prefix)?),
+            None => installed.get(&prefix).cloned(),
+        };
+        self.control.update_prefixes(&sources, host);
+        let released_prefixes = self.control.update_overrides(get_action, &installed, host);
+        let mut gateways = Vec::from_iter(self.control.iter_gateways());
+        for (address, path) in self.fallbacks.iter_paths() {
+            gateways.extend(path.gateway);
+            if host.can_forward(&path) {
+                (self.control).add_host_route(address, Action::Forward(Arc::new(path)));
+            }
+        }
+        self.has_gateway_change |= gateways != self.control_gateways;
+        self.control_gateways = gateways;
+        let mut routes = self.control.list_overrides();
+        let released = (released_prefixes.into_iter())
+            .filter(|prefix| self.control.find_override(*prefix).is_none());
+        routes.extend(released.map(|prefix| (prefix, get_action(prefix))));
+        drop(installed);
+        // No address is without a route in between.
+        routes.sort_by_key(|(_, action)| action.is_none());
+        self.routes.set_fragments(self.control.list_fragments());
+        self.routes.write_routes(routes)?;
+
+        let result = self
+            .checks_tunnels
+            .then(|| check_tunnels(&sources, host, false));
+        let error = result.and_then(Result::err).map(|error| error.to_string());
+        let mut status = self.state.kernel_status.lock();
+        if let Some(error) = error.as_ref().filter(|_| status.tunnel_error.is_none()) {
+            tracing::error!("{error}");
+        }
+        status.tunnel_error = error;
+        status.pinned_addresses = self.control.get_covered_addresses().to_vec();
+        Ok(())
     }
 
     fn has_work(&self) -> bool {
@@ -358,6 +388,7 @@ impl Synchronizer {
             let tokens = std::mem::take(&mut self.repair_tokens);
             self.request_sweep(0, tokens);
         }
+        self.write_control_routes()?;
         let routes = (self.backlog.take_prefixes(BATCH_SIZE).into_iter())
             .map(|prefix| match self.queued_actions.remove(&prefix) {
                 Some(action) => (prefix, action.and_then(|action| action.borrow().clone())),
@@ -369,7 +400,7 @@ impl Synchronizer {
                     )
                 }
             })
-            .filter(|(prefix, _)| !self.pinned_routes.contains_key(prefix));
+            .map(|(prefix, action)| (prefix, self.control.find_override(prefix).unwrap_or(action)));
         self.routes.write_routes(routes)?;
         if self.queued_actions.is_empty() {
             self.queued_actions.shrink_to(BATCH_SIZE);
@@ -394,8 +425,10 @@ impl Synchronizer {
         let (mut remainder, mut expected) = (table.iter_candidates(sweep.next_prefix), Vec::new());
         let routes = (remainder.by_ref().take(BATCH_SIZE)).filter_map(|(prefix, candidates)| {
             let action = self.lists.get_action(prefix, candidates)?;
-            expected.push(prefix);
-            (!self.pinned_routes.contains_key(&prefix)).then_some((prefix, Some(action)))
+            self.control.find_override(prefix).is_none().then(|| {
+                expected.push(prefix);
+                (prefix, Some(action))
+            })
         });
         let mut written_count = self.routes.write_routes(routes)?;
 
@@ -405,7 +438,8 @@ impl Synchronizer {
         let deletions =
             (routes.range((Bound::Included(sweep.next_prefix), end))).filter(|(prefix, _)| {
                 while expected.next_if(|other| other < prefix).is_some() {}
-                expected.peek() != Some(prefix) && !self.pinned_routes.contains_key(prefix)
+                expected.peek() != Some(prefix)
+                    && self.control.find_override(**prefix).flatten().is_none()
             });
         let deletions = Vec::from_iter(deletions.map(|(prefix, _)| (*prefix, None)));
         drop(routes);
@@ -434,14 +468,5 @@ impl Synchronizer {
             self.backlog.get_prefix_count() + self.lists.get_incomplete_count() + sweep_count;
         status.unresolved_route_count = unresolved_route_count;
         status.unresolved_next_hops = unresolved_next_hops;
-        status.pinned_addresses = (self.pinned_routes.keys().map(Prefix::get_address)).collect();
     }
-}
-
-/// Returns false if the follower has stopped.
-async fn wait_for_other_source(
-    statuses: &mut watch::Receiver<FollowerStatus>,
-    source: &Option<Source>,
-) -> bool {
-    (statuses.wait_for(|status| status.source != *source).await).is_ok()
 }

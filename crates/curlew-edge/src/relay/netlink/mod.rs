@@ -8,7 +8,6 @@ pub mod rule;
 
 use std::io;
 
-pub use curlew_client::follower::split_messages;
 use netlink_packet_core::{
     Emitable, NLM_F_DUMP, NLM_F_DUMP_INTR, NLM_F_REQUEST, NetlinkBuffer, NetlinkMessage,
     NetlinkPayload,
@@ -73,6 +72,15 @@ pub fn append_request(
     request.header.flags = NLM_F_REQUEST | flags;
     request.header.sequence_number = sequence_number;
     request.emit(datagram).map_err(io::Error::other)
+}
+
+pub fn split_messages(mut datagram: &[u8]) -> impl Iterator<Item = RawMessage<'_>> {
+    std::iter::from_fn(move || {
+        let message = NetlinkBuffer::new(datagram).ok()?;
+        let end = message.length().next_multiple_of(4) as usize;
+        datagram = datagram.get(end..).unwrap_or_default();
+        Some(message)
+    })
 }
 
 pub fn parse_message(message: &RawMessage) -> Option<RouteNetlinkMessage> {

@@ -3,7 +3,6 @@
 use std::io;
 use std::net::IpAddr;
 
-use curlew_client::follower::tunnel::parse_nexthop_endpoint;
 use netlink_packet_core::{
     DefaultMessage, DefaultNla, NLA_F_NESTED, NLM_F_CREATE, NLM_F_EXCL, NLM_F_REPLACE, Nla,
     NlasIterator, parse_ip, parse_u32,
@@ -11,7 +10,7 @@ use netlink_packet_core::{
 use netlink_packet_route::route::RouteFlags;
 use netlink_packet_route::{AddressFamily, RouteNetlinkMessage};
 
-use super::route::{ForwardingPath, TunnelPath, get_family};
+use super::route::{ForwardingPath, get_family};
 use super::{Netlink, RawMessage, dump_objects};
 
 // From `linux/rtnetlink.h` and `linux/nexthop.h`.
@@ -45,8 +44,8 @@ pub enum Nexthop {
     WeightedGroup(Vec<(u32, u8)>),
 }
 
-/// The id, protocol and contents of an object. A blackhole has no contents, and a tunnel only the last field.
-pub type NexthopEntry = (u32, u8, Option<Nexthop>, Option<TunnelPath>);
+/// The id, protocol and contents of an object. A blackhole or a tunnel has no contents.
+pub type NexthopEntry = (u32, u8, Option<Nexthop>);
 
 pub fn dump_nexthops() -> io::Result<Vec<NexthopEntry>> {
     match dump_objects(build_request(RTM_GETNEXTHOP, [0; 8], &[])?, parse_nexthop) {
@@ -79,18 +78,12 @@ fn parse_nexthop(message: &RawMessage) -> Option<NexthopEntry> {
             gateway: find_value(NHA_GATEWAY).and_then(|value| parse_ip(value).ok()),
             interface_index: parse_u32(find_value(NHA_OIF)?).ok()?,
             is_onlink: parse_u32(&header[4..]).ok()? & RouteFlags::OnLink.bits() != 0,
-            ..ForwardingPath::default()
         };
         Some(Nexthop::Path(path))
     };
     let id = parse_u32(find_value(NHA_ID)?).ok()?;
-    Some(match parse_contents() {
-        Some(Nexthop::Path(path)) if find_value(NHA_ENCAP_TYPE).is_some() => {
-            let tunnel = (path, parse_nexthop_endpoint(attributes));
-            (id, header[2], None, Some(tunnel))
-        }
-        contents => (id, header[2], contents, None),
-    })
+    let contents = parse_contents().filter(|_| find_value(NHA_ENCAP_TYPE).is_none());
+    Some((id, header[2], contents))
 }
 
 impl Netlink {

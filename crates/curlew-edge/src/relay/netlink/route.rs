@@ -6,14 +6,12 @@ use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use curlew_client::follower::tunnel::parse_route_endpoint;
 use curlew_table::Prefix;
 use foldhash::quality::FixedState;
-use netlink_packet_core::{DefaultNla, Nla, NlasIterator};
+use netlink_packet_core::Nla;
 use netlink_packet_route::route::{
-    RouteAddress, RouteAttribute, RouteFlags, RouteMessage, RouteMetric, RouteNextHop,
-    RouteNextHopAttribute, RouteNextHopFlags, RoutePreference, RouteScope, RouteType, RouteVia,
+    RouteAddress, RouteAttribute, RouteFlags, RouteMessage, RouteNextHop, RouteNextHopAttribute,
+    RouteNextHopFlags, RoutePreference, RouteScope, RouteType, RouteVia,
 };
 use netlink_packet_route::{AddressFamily, RouteNetlinkMessage};
 
@@ -24,71 +22,17 @@ use crate::KernelConfig;
 pub const DEFAULT_TABLE_ID: u32 = 253;
 pub const MAIN_TABLE_ID: u32 = 254;
 pub const LOCAL_TABLE_ID: u32 = 255;
-/// The same in every network namespace.
-const LOOPBACK_INDEX: u32 = 1;
 /// The offset of `rtm_protocol` in a `struct rtmsg`.
 const PROTOCOL_OFFSET: usize = 5;
 
 /// Where the kernel sends a packet.
-// Its fields are part of the format of the file `pins`.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    Default,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    Hash,
-    BorshSerialize,
-    BorshDeserialize,
-)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ForwardingPath {
     /// `None` if the destination is on the link.
     pub gateway: Option<IpAddr>,
     pub interface_index: u32,
     /// The kernel does not look for a route to the gateway.
     pub(crate) is_onlink: bool,
-    /// The source address of the host's own packets.
-    pub(crate) source: Option<IpAddr>,
-    pub(crate) size_limits: SizeLimits,
-}
-
-/// The route metrics without which large packets may be lost. Each is 0 if it is not set.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    Default,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    Hash,
-    BorshSerialize,
-    BorshDeserialize,
-)]
-pub(crate) struct SizeLimits {
-    mtu: u32,
-    advertised_mss: u32,
-}
-
-/// A path with a lightweight tunnel.
-#[derive(Debug, PartialEq, Eq, Hash)]
-pub struct Tunnel {
-    path: ForwardingPath,
-    /// The encoded `RTA_ENCAP` and `RTA_ENCAP_TYPE`.
-    attributes: Vec<u8>,
-}
-
-/// A path that encapsulates packets, with their outer destination if that is an IP address.
-pub type TunnelPath = (ForwardingPath, Option<IpAddr>);
-
-impl Tunnel {
-    pub fn get_path(&self) -> TunnelPath {
-        (self.path, parse_route_endpoint(&self.attributes))
-    }
 }
 
 /// What a kernel route does with a packet.
@@ -104,13 +48,20 @@ pub enum Action {
     Throw,
     /// Delivers to this host.
     Local,
-    /// Only a pin repeats such a route of the host.
-    Encapsulate(Arc<Tunnel>),
+    /// A lightweight tunnel of the host, with a hash of its path and its attributes.
+    Encapsulate(u64),
     /// Refuses the packet.
     Unusable,
 }
 
 impl Action {
+    pub fn get_path(&self) -> Option<ForwardingPath> {
+        match self {
+            Self::Forward(path) => Some(**path),
+            _ => None,
+        }
+    }
+
     /// Returns `None` without `shares`. Equal paths are merged, since IPv6 refuses duplicates.
     pub fn from_shares(shares: impl IntoIterator<Item = (ForwardingPath, u8)>) -> Option<Self> {
         let mut weights = BTreeMap::<_, u32>::new();
@@ -150,7 +101,6 @@ pub struct RouteProperties {
     /// Linux accepts only an IPv4 gateway that such a route covers.
     pub has_link_scope: bool,
     pub source: Option<IpAddr>,
-    pub size_limits: SizeLimits,
     /// Among IPv6 routes of one priority, Linux selects one with the highest value.
     pub preference: RoutePreference,
     /// A hash of all metrics, the realm and the weights.
@@ -238,13 +188,14 @@ pub fn parse_route(message: &RawMessage) -> Option<KernelRoute> {
     };
     let (mut table_id, mut priority) = (header.table.into(), 0);
     let (mut object_id, mut next_hops, mut hashed_bytes) = (None, None, Vec::new());
-    let mut preference = RoutePreference::Medium;
+    let (mut preference, mut source) = (RoutePreference::Medium, None);
     for attribute in &message.attributes {
         match attribute {
             RouteAttribute::Preference(value @ (RoutePreference::Low | RoutePreference::High)) => {
                 preference = *value
             }
             RouteAttribute::Destination(address) => destination = parse_address(address)?,
+            RouteAttribute::PrefSource(address) => source = parse_address(address),
             RouteAttribute::Table(value) => table_id = *value,
             RouteAttribute::Priority(value) => priority = *value,
             RouteAttribute::NhId(id) => object_id = Some(*id),
@@ -276,11 +227,6 @@ pub fn parse_route(message: &RawMessage) -> Option<KernelRoute> {
         _ => vec![Action::Unusable],
     };
     hashed_bytes.extend((next_hops.into_iter().flatten()).map(|next_hop| next_hop.hops));
-    let ForwardingPath {
-        source,
-        size_limits,
-        ..
-    } = parse_tunnel(&message.attributes, false).path;
     Some(KernelRoute {
         prefix: Prefix::new(destination, header.destination_prefix_length).ok()?,
         table_id,
@@ -297,7 +243,6 @@ pub fn parse_route(message: &RawMessage) -> Option<KernelRoute> {
             protocol: header.protocol.into(),
             has_link_scope: matches!(header.scope, RouteScope::Link | RouteScope::Host),
             source,
-            size_limits,
             preference,
             attribute_hash: FixedState::default().hash_one(hashed_bytes),
         },
@@ -318,17 +263,6 @@ fn parse_path<'a>(
     attributes: impl IntoIterator<Item = &'a RouteAttribute>,
     is_onlink: bool,
 ) -> Action {
-    match parse_tunnel(attributes, is_onlink) {
-        Tunnel { path, attributes } if attributes.is_empty() => Action::Forward(Arc::new(path)),
-        tunnel => Action::Encapsulate(Arc::new(tunnel)),
-    }
-}
-
-/// The result has no `attributes` if the path does not encapsulate.
-fn parse_tunnel<'a>(
-    attributes: impl IntoIterator<Item = &'a RouteAttribute>,
-    is_onlink: bool,
-) -> Tunnel {
     let mut encoded = Vec::new();
     let mut path = ForwardingPath {
         is_onlink,
@@ -339,21 +273,15 @@ fn parse_tunnel<'a>(
             RouteAttribute::Gateway(address) => path.gateway = parse_address(address),
             RouteAttribute::Via(RouteVia::Inet6(address)) => path.gateway = Some((*address).into()),
             RouteAttribute::Oif(index) => path.interface_index = *index,
-            RouteAttribute::PrefSource(address) => path.source = parse_address(address),
-            RouteAttribute::Metrics(metrics) => metrics.iter().for_each(|metric| match *metric {
-                RouteMetric::Mtu(value) => path.size_limits.mtu = value,
-                RouteMetric::AdvMss(value) => path.size_limits.advertised_mss = value,
-                _ => {}
-            }),
             RouteAttribute::Encap(_) | RouteAttribute::EncapType(_) => {
                 drop(attribute.emit(&mut encoded))
             }
             _ => {}
         }
     }
-    Tunnel {
-        path,
-        attributes: encoded,
+    match encoded.is_empty() {
+        true => Action::Forward(Arc::new(path)),
+        false => Action::Encapsulate(FixedState::default().hash_one((path, encoded))),
     }
 }
 
@@ -386,37 +314,17 @@ pub fn build_route_request(
         return RouteNetlinkMessage::DelRoute(message);
     };
     header.kind = RouteType::Unicast;
-    let add_properties = |attributes: &mut Vec<_>, path: &ForwardingPath| {
-        attributes.extend(path.source.map(Into::into).map(RouteAttribute::PrefSource));
-        if path.size_limits != SizeLimits::default() {
-            attributes.push(RouteAttribute::Metrics(vec![
-                RouteMetric::Mtu(path.size_limits.mtu),
-                RouteMetric::AdvMss(path.size_limits.advertised_mss),
-            ]));
-        }
-    };
-    let mut add_path = |path: &ForwardingPath| {
-        header.flags.set(RouteFlags::OnLink, path.is_onlink);
-        attributes.push(RouteAttribute::Oif(path.interface_index));
-        add_properties(attributes, path);
-        match path.gateway {
-            Some(gateway) if gateway.is_ipv4() == destination.is_ipv4() => {
-                attributes.push(RouteAttribute::Gateway(gateway.into()))
-            }
-            Some(gateway) => attributes.push(RouteAttribute::Via(gateway.into())),
-            None => header.scope = RouteScope::Link,
-        }
-    };
     match action {
-        Action::Forward(path) => add_path(path),
-        Action::Encapsulate(tunnel) => {
-            add_path(&tunnel.path);
-            let encoded = NlasIterator::new(&tunnel.attributes[..])
-                .into_iter()
-                .flatten();
-            attributes.extend(encoded.map(|attribute| {
-                RouteAttribute::Other(DefaultNla::new(attribute.kind(), attribute.value().into()))
-            }));
+        Action::Forward(path) => {
+            header.flags.set(RouteFlags::OnLink, path.is_onlink);
+            attributes.push(RouteAttribute::Oif(path.interface_index));
+            match path.gateway {
+                Some(gateway) if gateway.is_ipv4() == destination.is_ipv4() => {
+                    attributes.push(RouteAttribute::Gateway(gateway.into()))
+                }
+                Some(gateway) => attributes.push(RouteAttribute::Via(gateway.into())),
+                None => header.scope = RouteScope::Link,
+            }
         }
         Action::Multipath(shares) => {
             let build_next_hop = |&(path, weight): &(ForwardingPath, u8)| {
@@ -433,7 +341,6 @@ pub fn build_route_request(
                 }));
                 next_hop
             };
-            add_properties(attributes, &shares[0].0);
             attributes.push(RouteAttribute::MultiPath(
                 shares.iter().map(build_next_hop).collect(),
             ));
@@ -441,11 +348,9 @@ pub fn build_route_request(
         Action::Object(id) => attributes.push(RouteAttribute::NhId(*id)),
         Action::Discard => header.kind = RouteType::BlackHole,
         Action::Throw => header.kind = RouteType::Throw,
-        Action::Local => {
-            (header.kind, header.scope) = (RouteType::Local, RouteScope::Host);
-            attributes.push(RouteAttribute::Oif(LOOPBACK_INDEX));
+        Action::Local | Action::Encapsulate(_) | Action::Unusable => {
+            header.kind = RouteType::Unreachable
         }
-        Action::Unusable => header.kind = RouteType::Unreachable,
     }
     RouteNetlinkMessage::NewRoute(message)
 }

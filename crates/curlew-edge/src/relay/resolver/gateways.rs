@@ -20,7 +20,7 @@ use crate::relay::netlink::neighbor::{Neighbor, NeighborEntry, NeighborState, du
 /// The kernel's default interval between two requests for one neighbor.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
-/// The gateways that the view's routes or the pins could use. `None` before the first view.
+/// The gateways that the view's routes or the control traffic could use. `None` before the first view.
 pub type UsedGateways = Option<HashSet<IpAddr>>;
 
 pub struct GatewayMonitor {

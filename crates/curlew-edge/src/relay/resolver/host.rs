@@ -11,9 +11,8 @@ use super::host_routes::{HostRoute, HostRoutes, iter_by_preference};
 use super::interfaces::{Interfaces, LINK_DOWN, LOCAL_ADDRESS, is_link_local};
 use crate::relay::netlink::nexthop::Nexthop;
 use crate::relay::netlink::route::{
-    Action, DEFAULT_TABLE_ID, ForwardingPath, LOCAL_TABLE_ID, MAIN_TABLE_ID, TunnelPath,
+    Action, DEFAULT_TABLE_ID, ForwardingPath, LOCAL_TABLE_ID, MAIN_TABLE_ID,
 };
-use crate::relay::netlink::rule::{Flow, Rule, RuleTarget};
 
 const UNUSABLE_ROUTE: Resolution =
     Resolution::Unresolved("the host's route to it rejects or encapsulates packets");
@@ -22,67 +21,38 @@ const UNUSABLE_ROUTE: Resolution =
 /// until it accepts one.
 pub type PathFilter<'a> = &'a mut dyn FnMut(&ForwardingPath) -> bool;
 
-/// What a lookup is for. A pin repeats the path of the host's own packets, and Linux goes on sending
-/// those to an IPv6 gateway that has left its link. A next hop does not resolve through such a gateway.
-#[derive(Clone, Copy, PartialEq)]
-enum Purpose {
-    NextHop,
-    Pin,
-}
-
-/// The host's route to an address.
-#[derive(Clone, Copy)]
-pub struct HostMatch<'a> {
-    pub table_id: u32,
-    pub prefix: Prefix,
-    pub action: &'a Action,
-    pub resolution: Resolution,
-    route: &'a HostRoute,
-}
-
-impl HostMatch<'_> {
-    pub fn get_path(self) -> Option<ForwardingPath> {
-        match self.resolution {
-            Resolution::Forward(path) => Some(path),
-            _ => None,
-        }
-    }
-}
-
 #[derive(Clone, Default)]
 pub struct Host {
     pub interfaces: Arc<Interfaces>,
     /// The tables that resolve next hops, in order of precedence. Empty if the relay has no kernel table.
     table_ids: Vec<u32>,
-    rules: Arc<[Rule]>,
+    /// The tables that policy rules name.
+    rule_table_ids: BTreeSet<u32>,
     pub(super) routes: HostRoutes,
 }
 
 impl Host {
-    pub fn new(table_id: u32, rules: Vec<Rule>) -> Self {
+    pub fn new(table_id: u32, rule_table_ids: BTreeSet<u32>) -> Self {
         let mut table_ids = vec![LOCAL_TABLE_ID, table_id, MAIN_TABLE_ID, DEFAULT_TABLE_ID];
         table_ids.dedup();
         Self {
             table_ids,
-            rules: rules.into(),
+            rule_table_ids,
             ..Self::default()
         }
     }
 
-    /// Returns whether `rules` name a table whose routes have not been followed.
-    pub fn replace_rules(&mut self, rules: Vec<Rule>) -> bool {
-        let previous_ids = BTreeSet::from_iter(self.iter_table_ids());
-        self.rules = rules.into();
-        self.iter_table_ids().any(|id| !previous_ids.contains(&id))
+    /// Returns whether `table_ids` has a table whose routes have not been followed.
+    pub fn replace_rule_tables(&mut self, table_ids: BTreeSet<u32>) -> bool {
+        let has_new_table = !table_ids.is_subset(&self.iter_table_ids().collect());
+        self.rule_table_ids = table_ids;
+        has_new_table
     }
 
-    /// Yields the tables whose routes matter, some several times.
+    /// Yields the tables whose routes matter.
     pub fn iter_table_ids(&self) -> impl Iterator<Item = u32> {
-        let rule_table_ids = self.rules.iter().filter_map(|rule| match rule.target {
-            RuleTarget::Table { table_id, .. } => Some(table_id),
-            _ => None,
-        });
-        self.table_ids.iter().copied().chain(rule_table_ids)
+        let other_ids = (self.rule_table_ids.iter()).filter(|id| !self.table_ids.contains(id));
+        self.table_ids.iter().chain(other_ids).copied()
     }
 
     #[inline(always)]
@@ -113,29 +83,22 @@ impl Host {
         if is_link_local(address) {
             return self.interfaces.resolve_link_local(address);
         }
-        match self.find_route(
-            Purpose::NextHop,
-            address,
-            down_length.unwrap_or(0).max(1),
-            is_preferred,
-        ) {
-            Some(HostMatch {
-                resolution: Resolution::Forward(path),
-                route,
-                ..
-            }) => {
+        let min_length = down_length.unwrap_or(0).max(1);
+        let found = (self.table_ids.iter())
+            .find_map(|&table_id| self.find_route(table_id, address, min_length, is_preferred));
+        match found {
+            Some((Resolution::Forward(path), route)) => {
                 let gateway = path.gateway.unwrap_or(address);
                 // Unlike a connected subnet's route, a static device route may lack the link scope that a gateway needs.
                 let is_device_route = path.gateway.is_none()
-                    && (path.source.is_none() || !route.properties.has_link_scope);
+                    && (route.properties.source.is_none() || !route.properties.has_link_scope);
                 Resolution::Forward(ForwardingPath {
                     gateway: Some(gateway),
                     is_onlink: path.is_onlink || is_device_route || needs_onlink(gateway),
                     interface_index: path.interface_index,
-                    ..ForwardingPath::default()
                 })
             }
-            Some(found) => found.resolution,
+            Some((resolution, _)) => resolution,
             None if down_length.is_some() => LINK_DOWN,
             None => Resolution::Unresolved("the host has no route to it, apart from a default"),
         }
@@ -154,92 +117,24 @@ impl Host {
     /// Returns the best route that has a working link and at least `min_length` bits.
     fn find_route(
         &self,
-        purpose: Purpose,
-        address: IpAddr,
-        min_length: u8,
-        is_preferred: PathFilter,
-    ) -> Option<HostMatch<'_>> {
-        (self.table_ids.iter()).find_map(|&table_id| {
-            self.find_table_route(purpose, table_id, address, min_length, is_preferred)
-        })
-    }
-
-    /// Returns the route that a pin in `pin_table_id` must preserve. That is the table's own route,
-    /// unless a policy rule suppresses it for `flow`.
-    pub fn find_source_route(
-        &self,
-        flow: Flow,
-        pin_table_id: u32,
-        is_preferred: PathFilter,
-    ) -> Option<HostMatch<'_>> {
-        let address = flow.address;
-        let (mut min_priority, mut has_passed_table, mut found) = (0, false, None);
-        for rule in self.rules.iter().filter(|rule| rule.matches_flow(flow)) {
-            match rule.target {
-                _ if rule.priority < min_priority => {}
-                RuleTarget::Goto(priority) => min_priority = priority,
-                RuleTarget::Table {
-                    table_id,
-                    min_length,
-                } if found.is_none() => {
-                    found = self.find_table_route(
-                        Purpose::Pin,
-                        table_id,
-                        address,
-                        min_length,
-                        is_preferred,
-                    );
-                    has_passed_table |= table_id == pin_table_id;
-                }
-                _ => break,
-            }
-        }
-        match found {
-            Some(HostMatch {
-                table_id: LOCAL_TABLE_ID,
-                ..
-            }) => found,
-            Some(_) if has_passed_table => found,
-            // The pin then affects only other traffic, such as the packets of a tunnel itself.
-            Some(_) => self
-                .find_table_route(Purpose::Pin, pin_table_id, address, 0, is_preferred)
-                .or(found),
-            None => self.find_route(Purpose::Pin, address, 0, is_preferred),
-        }
-    }
-
-    fn find_table_route(
-        &self,
-        purpose: Purpose,
         table_id: u32,
         address: IpAddr,
         min_length: u8,
         is_preferred: PathFilter,
-    ) -> Option<HostMatch<'_>> {
+    ) -> Option<(Resolution, &HostRoute)> {
         for (prefix, routes) in self.routes.iter_matches(table_id, address, min_length) {
             let actions = iter_by_preference(routes)
                 .flat_map(|route| route.actions.iter().map(move |action| (route, action)));
             let mut first_match = None;
             for (route, action) in actions {
-                let build_match = |resolution| HostMatch {
-                    table_id,
-                    prefix,
-                    action,
-                    resolution,
-                    route,
-                };
                 let has_path = first_match.is_some();
                 let mut is_accepted = |path: &ForwardingPath| {
-                    first_match.get_or_insert(build_match(Resolution::Forward(*path)));
+                    first_match.get_or_insert((Resolution::Forward(*path), route));
                     is_preferred(path)
                 };
                 let resolution = match action {
-                    Action::Forward(path) => {
-                        self.resolve_path(purpose, **path, route, &mut is_accepted)
-                    }
-                    Action::Object(id) => {
-                        self.resolve_object(purpose, *id, route, &mut is_accepted)
-                    }
+                    Action::Forward(path) => self.resolve_path(**path, &mut is_accepted),
+                    Action::Object(id) => self.resolve_object(*id, &mut is_accepted),
                     _ if has_path => break,
                     Action::Discard => Some(Resolution::Discard {
                         is_exact: prefix == address.into(),
@@ -253,7 +148,7 @@ impl Host {
                 match resolution {
                     None => {}
                     Some(Resolution::Unresolved(_)) if first_match.is_some() => break,
-                    Some(resolution) => return Some(build_match(resolution)),
+                    Some(resolution) => return Some((resolution, route)),
                 }
             }
             if first_match.is_some() {
@@ -263,66 +158,46 @@ impl Host {
         None
     }
 
-    /// Lists the paths with a working link over which the route of `found` spreads its flows.
-    pub fn list_paths(&self, found: HostMatch) -> Vec<ForwardingPath> {
-        let is_ipv6 = found.prefix.get_address().is_ipv6();
-        let routes = (self
-            .routes
-            .get_routes(&(found.table_id, found.prefix))
-            .iter())
-        .filter(|route| {
-            std::ptr::eq(*route, found.route) || is_ipv6 && route.shares_flows_with(found.route)
-        });
-        let mut paths = Vec::new();
-        let mut add_path = |path: &ForwardingPath| {
-            paths.push(*path);
-            false
-        };
-        for route in routes {
-            for action in &route.actions {
-                match action {
-                    Action::Forward(path) => {
-                        self.resolve_path(Purpose::Pin, **path, route, &mut add_path)
-                    }
-                    Action::Object(id) => {
-                        self.resolve_object(Purpose::Pin, *id, route, &mut add_path)
-                    }
-                    _ => None,
-                };
-            }
-        }
-        paths
+    /// Lists the actions of all routes that cover `address`, in any table, with those of their objects.
+    pub fn list_covering_actions(&self, address: IpAddr) -> Vec<Action> {
+        (self.iter_table_ids())
+            .flat_map(|table_id| self.routes.iter_matches(table_id, address, 0))
+            .flat_map(|(_, routes)| routes)
+            .flat_map(|route| self.list_actions(route))
+            .collect()
     }
 
-    /// Lists the encapsulating paths of the route of `found`, which [`Self::list_paths`] omits.
-    pub fn list_tunnel_paths(&self, found: HostMatch) -> Vec<TunnelPath> {
-        let (mut paths, mut object_ids) = (Vec::new(), Vec::new());
-        // Each path of an IPv6 multipath route is a route of its own.
-        let is_ipv6 = found.prefix.get_address().is_ipv6();
-        let routes = (self
-            .routes
-            .get_routes(&(found.table_id, found.prefix))
-            .iter())
-        .filter(|route| {
-            std::ptr::eq(*route, found.route) || is_ipv6 && route.priority == found.route.priority
-        });
-        for action in routes.flat_map(|route| &route.actions) {
-            match action {
-                Action::Encapsulate(tunnel) => paths.push(tunnel.get_path()),
-                Action::Object(id) => object_ids.push(*id),
-                _ => {}
-            }
-        }
-        while let Some(id) = object_ids.pop() {
+    /// Returns the lowest metric of the routes to exactly `prefix`, except those without a working link.
+    pub fn find_metric(&self, table_id: u32, prefix: Prefix) -> Option<u32> {
+        let is_usable = |action: &Action| {
+            (action.get_path()).is_none_or(|path| self.interfaces.is_working(path.interface_index))
+        };
+        (self.routes.get_routes(&(table_id, prefix)).iter())
+            .find(|route| self.list_actions(route).iter().any(is_usable))
+            .map(|route| route.priority)
+    }
+
+    fn list_actions(&self, route: &HostRoute) -> Vec<Action> {
+        let (mut stack, mut actions) = (route.actions.to_vec(), Vec::new());
+        while let Some(action) = stack.pop() {
+            let Action::Object(id) = action else {
+                actions.push(action);
+                continue;
+            };
             match self.interfaces.objects.get(&id) {
-                Some(Some(Nexthop::Group(ids))) => object_ids.extend(ids),
-                Some(Some(Nexthop::WeightedGroup(members))) => {
-                    object_ids.extend(members.iter().map(|(id, _)| id))
+                Some(Some(Nexthop::Path(path))) => actions.push(Action::Forward(Arc::new(*path))),
+                Some(Some(Nexthop::Group(ids))) => {
+                    stack.extend(ids.iter().copied().map(Action::Object))
                 }
-                _ => paths.extend(self.interfaces.tunnel_objects.get(&id)),
+                Some(Some(Nexthop::WeightedGroup(members))) => {
+                    stack.extend(members.iter().map(|(id, _)| Action::Object(*id)))
+                }
+                // The route of a blackhole object has the action `Discard`.
+                Some(None) => actions.push(Action::Encapsulate(id.into())),
+                None => {}
             }
         }
-        paths
+        actions
     }
 
     /// Whether the link of `path` works, and its gateway is still a neighbor there. Linux keeps a
@@ -372,34 +247,25 @@ impl Host {
 
     fn resolve_path(
         &self,
-        purpose: Purpose,
         mut path: ForwardingPath,
-        route: &HostRoute,
         is_accepted: PathFilter,
     ) -> Option<Resolution> {
-        if purpose == Purpose::NextHop && !self.can_forward(&path) {
+        if !self.can_forward(&path) {
             return None;
         }
         path.is_onlink |= path.gateway.is_some_and(needs_onlink);
-        (path.source, path.size_limits) = (route.properties.source, route.properties.size_limits);
-        (self.can_forward(&path) && is_accepted(&path)).then_some(Resolution::Forward(path))
+        is_accepted(&path).then_some(Resolution::Forward(path))
     }
 
-    fn resolve_object(
-        &self,
-        purpose: Purpose,
-        id: u32,
-        route: &HostRoute,
-        is_accepted: PathFilter,
-    ) -> Option<Resolution> {
+    fn resolve_object(&self, id: u32, is_accepted: PathFilter) -> Option<Resolution> {
         match self.interfaces.objects.get(&id)? {
-            Some(Nexthop::Path(path)) => self.resolve_path(purpose, *path, route, is_accepted),
-            Some(Nexthop::Group(ids)) => ids
-                .iter()
-                .find_map(|id| self.resolve_object(purpose, *id, route, is_accepted)),
-            Some(Nexthop::WeightedGroup(members)) => members
-                .iter()
-                .find_map(|(id, _)| self.resolve_object(purpose, *id, route, is_accepted)),
+            Some(Nexthop::Path(path)) => self.resolve_path(*path, is_accepted),
+            Some(Nexthop::Group(ids)) => {
+                (ids.iter()).find_map(|id| self.resolve_object(*id, is_accepted))
+            }
+            Some(Nexthop::WeightedGroup(members)) => {
+                (members.iter()).find_map(|(id, _)| self.resolve_object(*id, is_accepted))
+            }
             None => Some(UNUSABLE_ROUTE),
         }
     }

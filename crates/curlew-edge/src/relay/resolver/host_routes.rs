@@ -49,11 +49,6 @@ impl HostRoute {
             && (is_ipv6 || self.properties == other.properties)
     }
 
-    /// Whether Linux spreads flows over this IPv6 path and `other`.
-    pub fn shares_flows_with(&self, other: &Self) -> bool {
-        self.priority == other.priority && self.is_multipath_member() && other.is_multipath_member()
-    }
-
     /// Whether Linux joins this IPv6 path and the others of its priority to a multipath route.
     fn is_multipath_member(&self) -> bool {
         matches!(&self.actions[..], [Action::Forward(path)] if path.gateway.is_some())

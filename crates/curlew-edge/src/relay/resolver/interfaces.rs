@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io;
 use std::net::IpAddr;
 
-use curlew_client::follower::tunnel::{Link, LinkGraph};
 use curlew_table::Prefix;
+use netlink_packet_core::{NlasIterator, parse_string};
 use netlink_packet_route::address::AddressAttribute;
 use netlink_packet_route::link::{LinkFlags, LinkHeader};
 use netlink_packet_route::{AddressFamily, RouteNetlinkMessage};
@@ -13,13 +13,35 @@ use netlink_packet_route::{AddressFamily, RouteNetlinkMessage};
 use super::{Host, Resolution};
 use crate::relay::netlink::neighbor::{Neighbor, NeighborState, dump_neighbors};
 use crate::relay::netlink::nexthop::{Nexthop, dump_nexthops};
-use crate::relay::netlink::route::{Action, ForwardingPath, TunnelPath};
+use crate::relay::netlink::route::{Action, ForwardingPath};
 use crate::relay::netlink::{RawMessage, dump_objects, parse_message};
 
 pub const LINK_DOWN: Resolution = Resolution::Unresolved("its link is down");
 pub const LOCAL_ADDRESS: Resolution = Resolution::Unresolved("it is a local or broadcast address");
 /// With more link-local neighbors, those that the kernel has evicted are forgotten.
 const MAX_NEIGHBOR_COUNT: usize = 16_384;
+
+// From `linux/rtnetlink.h` and `linux/if_link.h`.
+const LINK_HEADER_BYTES: usize = 16;
+const IFLA_IFNAME: u16 = 3;
+const IFLA_LINKINFO: u16 = 18;
+const IFLA_INFO_KIND: u16 = 1;
+/// The kinds of links that encapsulate nothing. A physical link has none. Unknown kinds count as tunnels.
+const PLAIN_KINDS: [&str; 6] = ["", "veth", "netkit", "dummy", "dsa", "ipoib"];
+/// The kinds of links that pass their packets to other links.
+const STACKED_KINDS: [&str; 11] = [
+    "bond",
+    "bridge",
+    "ipvlan",
+    "ipvtap",
+    "macsec",
+    "macvlan",
+    "macvtap",
+    "openvswitch",
+    "team",
+    "vlan",
+    "vrf",
+];
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum LinkState {
@@ -32,12 +54,11 @@ pub enum LinkState {
 pub struct Interfaces {
     /// By interface index, without the loopback interface.
     pub links: BTreeMap<u32, LinkState>,
-    pub link_names: BTreeMap<u32, String>,
-    pub link_graph: LinkGraph,
+    /// The names of the enabled links that are tunnels, and the links that are stacked on others.
+    tunnel_names: BTreeMap<u32, String>,
+    stacked_links: BTreeSet<u32>,
     /// Other programs' nexthop objects. A blackhole or a tunnel has no contents.
     pub objects: HashMap<u32, Option<Nexthop>>,
-    /// The paths of those `objects` that are tunnels.
-    pub tunnel_objects: HashMap<u32, TunnelPath>,
     /// The host's own addresses, each with its interface index.
     addresses: BTreeSet<(IpAddr, u32)>,
     /// Those that are not link-local. A failed link keeps those that it had while it worked, since
@@ -62,23 +83,22 @@ impl Interfaces {
         let addresses = dump_objects(request, parse_address)?;
         let request = RouteNetlinkMessage::GetLink(Default::default());
         let links = dump_objects(request, |message| {
-            Some((
-                parse_link(message)?,
-                Link::parse_message(message.payload())?,
-            ))
+            Some((parse_link(message)?, parse_name_and_kind(message)))
         })?;
         let mut interfaces = Self::default();
-        for ((index, state), link) in links {
-            interfaces.link_graph.insert_link(&link);
+        for ((index, state), [name, kind]) in links {
             interfaces.links.insert(index, state);
-            interfaces.link_names.insert(index, link.name);
+            if STACKED_KINDS.contains(&&*kind) {
+                interfaces.stacked_links.insert(index);
+            } else if !PLAIN_KINDS.contains(&&*kind) && state != LinkState::Disabled {
+                interfaces.tunnel_names.insert(index, name);
+            }
         }
         interfaces.add_addresses(&addresses, &host.interfaces);
         if let Some(own_protocol) = own_protocol {
-            for (id, protocol, object, tunnel) in dump_nexthops()? {
+            for (id, protocol, object) in dump_nexthops()? {
                 if protocol != own_protocol {
                     interfaces.objects.insert(id, object);
-                    (interfaces.tunnel_objects).extend(tunnel.map(|tunnel| (id, tunnel)));
                 }
             }
             interfaces.load_neighbors(host)?;
@@ -152,12 +172,13 @@ impl Interfaces {
         self.links.get(&interface_index) == Some(&LinkState::Working)
     }
 
-    pub fn has_address(&self, address: IpAddr) -> bool {
-        (self
-            .addresses
-            .range((address, 0)..=(address, u32::MAX))
-            .next())
-        .is_some()
+    /// Describes a tunnel through which the packets of the link may leave.
+    pub fn find_tunnel(&self, interface_index: u32) -> Option<String> {
+        let name = match self.stacked_links.contains(&interface_index) {
+            true => self.tunnel_names.values().next(),
+            false => self.tunnel_names.get(&interface_index),
+        };
+        name.map(|name| format!("the link {name}"))
     }
 
     /// Whether `address` is in a subnet of the link.
@@ -224,6 +245,20 @@ pub fn parse_link(message: &RawMessage) -> Option<(u32, LinkState)> {
         LinkState::Working
     };
     (!flags.contains(LinkFlags::Loopback)).then_some((index, state))
+}
+
+fn parse_name_and_kind(message: &RawMessage) -> [String; 2] {
+    let find_string = |path: &[u16]| {
+        let mut bytes = message.payload().get(LINK_HEADER_BYTES..)?;
+        for kind in path {
+            bytes = (NlasIterator::new(bytes).ok()?)
+                .find(|attribute| attribute.kind() == *kind)?
+                .value();
+        }
+        parse_string(bytes).ok()
+    };
+    [&[IFLA_IFNAME][..], &[IFLA_LINKINFO, IFLA_INFO_KIND]]
+        .map(|path| find_string(path).unwrap_or_default())
 }
 
 /// Returns the host's own address, its subnet or that of its peer, and the interface index.

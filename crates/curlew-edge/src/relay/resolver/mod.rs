@@ -14,7 +14,7 @@ use std::sync::Arc;
 use curlew_table::{NextHop, Prefix};
 
 pub(super) use self::gateways::UsedGateways;
-pub(super) use self::host::{Host, HostMatch};
+pub(super) use self::host::Host;
 pub(super) use self::interfaces::is_link_local;
 pub(super) use self::monitor::{ForeignChange, HostMonitor, KernelWriter};
 use super::netlink::neighbor::Neighbor;
@@ -87,6 +87,13 @@ impl Resolver {
             self.failed_gateways
                 .contains(&(gateway, path.interface_index))
         })
+    }
+
+    pub fn is_working(&self, path: &ForwardingPath) -> bool {
+        let is_down = |gateway| self.down_next_hops.contains(&gateway);
+        self.host.can_forward(path)
+            && !path.gateway.is_some_and(is_down)
+            && !self.has_failed_gateway(path)
     }
 
     pub fn resolve_next_hop(&self, next_hop: IpAddr) -> Selection {

@@ -22,7 +22,7 @@ use crate::KernelConfig;
 use crate::relay::netlink::neighbor::{NeighborState, parse_neighbor};
 use crate::relay::netlink::nexthop::{RTM_DELNEXTHOP, RTM_NEWNEXTHOP, RTNLGRP_NEXTHOP};
 use crate::relay::netlink::route::{has_protocol, parse_route};
-use crate::relay::netlink::rule::dump_rules;
+use crate::relay::netlink::rule::dump_rule_tables;
 use crate::relay::netlink::{DATAGRAM_BYTES, Netlink, RawMessage, split_messages};
 
 /// The kernel lowers this to `net.core.rmem_max`. After an overflow, everything is read again.
@@ -101,7 +101,7 @@ impl HostMonitor {
         let used_gateways = writer.as_ref().map(|writer| writer.used_gateways.clone());
         let mut host = Host::default();
         if let Some(KernelWriter { config, .. }) = writer {
-            host = Host::new(config.table_id, dump_rules()?);
+            host = Host::new(config.table_id, dump_rule_tables()?);
             host.routes =
                 HostRoutes::dump_tables(host.iter_table_ids().collect(), config.protocol)?;
         }
@@ -201,7 +201,7 @@ impl HostMonitor {
                 is_affected.then_some(Update::Interfaces)
             }
             libc::RTM_NEWRULE | libc::RTM_DELRULE => {
-                match dump_rules().map(|rules| self.host.replace_rules(rules)) {
+                match dump_rule_tables().map(|ids| self.host.replace_rule_tables(ids)) {
                     Ok(false) => Some(Update::Snapshot),
                     Ok(true) | Err(_) => Some(Update::Routes),
                 }
@@ -246,7 +246,7 @@ impl HostMonitor {
             Update::Interfaces | Update::Routes => self.load_interfaces()?,
         }
         if let (Update::Routes, Some(audit)) = (self.update, &mut self.audit) {
-            self.host.replace_rules(dump_rules()?);
+            self.host.replace_rule_tables(dump_rule_tables()?);
             (self.gateways.iter_mut()).try_for_each(GatewayMonitor::load_entries)?;
             audit.request_dump();
             self.report_change(ForeignChange::LinkRoutes);

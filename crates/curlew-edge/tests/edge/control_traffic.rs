@@ -1,20 +1,17 @@
 //! The paths to sources and probed next hops, in a network namespace that the test creates.
 
-use std::collections::BTreeMap;
-use std::net::{IpAddr, SocketAddr};
 use std::process::Command;
 use std::time::{Duration, Instant};
 
 use curlew_client::follower::FollowerConfig;
-use curlew_edge::Relay;
-use curlew_storage::value_file::write_value;
-use curlew_types::encode_borsh;
-use curlew_types::frame::FileFormat;
+use curlew_edge::{Error, Relay};
 use serde_json::{Value, json};
 use tempfile::NamedTempFile;
 
-use crate::namespace::{enter_namespace, enter_namespace_or_panic, run_ip, try_ip};
-use crate::resolver::{Router, get_kernel_gateway, run_commands, wait_for_kernel};
+use crate::namespace::{enter_namespace, run_ip};
+use crate::resolver::{
+    Router, get_kernel_gateway, run_commands, wait_for_agreement, wait_for_kernel,
+};
 use crate::support::wait_until;
 
 /// Starts a relay, and waits until it has installed a discard route that covers its remote nodes.
@@ -40,7 +37,7 @@ fn mount_resolver_files() -> [NamedTempFile; 2] {
 }
 
 /// Runs `commands`, and returns the kernel's route for connections to a node that a route discards.
-async fn get_pinned_route(commands: &[&str]) -> Value {
+async fn get_route_to_node(commands: &[&str]) -> Value {
     let mut router = Router::new();
     router.add_remote_nodes();
     run_commands(commands);
@@ -54,7 +51,7 @@ async fn keep_source_address_and_mtu_of_host_route() {
     if !enter_namespace() {
         return;
     }
-    let route = get_pinned_route(&[
+    let route = get_route_to_node(&[
         "nexthop add id 7 via 10.0.0.7 dev v0",
         "route replace default nhid 7 src 10.0.1.100 mtu 1400 advmss 1300",
     ])
@@ -63,19 +60,6 @@ async fn keep_source_address_and_mtu_of_host_route() {
         json!([route["gateway"], route["prefsrc"], route["metrics"]]),
         json!(["10.0.0.7", "10.0.1.100", [{ "mtu": 1400, "advmss": 1300 }]])
     );
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
-async fn keep_encapsulation_of_host_route() {
-    if !enter_namespace() {
-        return;
-    }
-    let route =
-        get_pinned_route(&["route replace default encap ip id 1 dst 10.0.0.9 dev v0"]).await;
-    assert_eq!(route["dev"], "v0");
-    let pin = run_ip("route show 198.51.100.1")[0].to_string();
-    assert!(pin.contains("10.0.0.9"), "{pin}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -96,31 +80,28 @@ async fn keep_all_paths_of_multipath_host_route() {
         "route add default via fd01::9 metric 2000",
     ]);
     router.publish_routes(&["2001:db8::/32 discard", "10.0.1.0/28 discard"]);
-    let relay = router.start_relay().await;
+    let _relay = router.start_relay().await;
     router.publish_routes(&["198.51.100.0/24 discard"]);
     wait_for_kernel("198.51.100.9", "discard").await;
-    for (arguments, expected) in [
-        ("route show 198.51.100.1", json!(["10.0.0.1", "10.0.1.1"])),
-        ("route show 198.51.100.2", json!(["10.0.0.7", "10.0.1.8"])),
-        ("-6 route show 2001:db8::1", json!(["fd00::1", "fd01::1"])),
+    for (address, expected) in [
+        ("198.51.100.1", json!(["10.0.0.1", "10.0.1.1"])),
+        ("198.51.100.2", json!(["10.0.0.7", "10.0.1.8"])),
+        ("2001:db8::1", json!(["fd00::1", "fd01::1"])),
     ] {
-        let pin = run_ip(arguments).remove(0);
-        let paths = pin["nexthops"].as_array().into_iter().flatten();
+        let route = run_ip(&format!("route get fibmatch {address}")).remove(0);
+        let paths = route["nexthops"].as_array().into_iter().flatten();
         assert_eq!(
             Value::from_iter(paths.map(|path| path["gateway"].clone())),
             expected,
-            "{pin}"
+            "{route}"
         );
     }
-    let pin = run_ip("route show 198.51.100.1").remove(0);
+    let route = run_ip("route get fibmatch 198.51.100.1").remove(0);
     assert_eq!(
-        json!([pin["prefsrc"], pin["metrics"]]),
+        json!([route["prefsrc"], route["metrics"]]),
         json!(["10.0.1.100", [{ "mtu": 1400 }]])
     );
     assert_eq!(run_ip("route get 10.0.1.1")[0]["dev"], "w0");
-
-    relay.report_next_hop([10, 0, 0, 1].into(), false).unwrap();
-    wait_until(async || run_ip("route show 198.51.100.1")[0]["gateway"] == "10.0.1.1").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -184,79 +165,7 @@ async fn let_host_add_route_through_covered_ipv6_gateway_again() {
 
 #[tokio::test(flavor = "multi_thread")]
 #[cfg_attr(feature = "ignore-kernel-tests", ignore)]
-async fn keep_pins_of_former_path_while_default_route_covers_sources() {
-    if !enter_namespace() {
-        return;
-    }
-    let mut router = Router::new();
-    router.add_remote_nodes();
-    run_commands(&[
-        "link add overlay up type vxlan id 7 remote 203.0.113.9 dstport 4789",
-        "address add 172.31.0.2/30 dev overlay",
-        "route add 198.51.100.0/24 via 172.31.0.1",
-        "route add 2001:db8::/32 via fd01::1",
-    ]);
-    router.publish_routes(&["203.0.113.0/24 discard", "fd01::/120 discard"]);
-    let relay = router.start_relay().await;
-    wait_for_kernel("fd01::2", "discard").await;
-    relay.stop().await;
-
-    run_commands(&["route delete 198.51.100.0/24", "route delete 2001:db8::/32"]);
-    let relay = router.start_relay().await;
-    wait_until(async || !relay.get_kernel_status().is_loading).await;
-    let pinned = relay.get_kernel_status().pinned_addresses;
-    for address in ["203.0.113.9", "fd01::1"] {
-        assert!(pinned.contains(&address.parse().unwrap()), "{pinned:?}");
-    }
-
-    run_ip("link set w0 down");
-    wait_for_kernel("fd01::1", "discard").await;
-    run_commands(&["link set w0 up", "address add fd01::100/64 dev w0 nodad"]);
-    wait_until(async || (run_ip("-6 route show fd01::1").iter()).any(|pin| pin["dev"] == "w0"))
-        .await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
-#[should_panic(expected = "the kernel refuses the host's route")]
-async fn let_host_add_route_through_covered_ipv6_gateway_before_pin_returns() {
-    enter_namespace_or_panic("the kernel refuses the host's route");
-    let mut router = Router::new();
-    router.add_remote_nodes();
-    router.publish_routes(&["fd00::/120 discard"]);
-    let relay = router.start_relay().await;
-    wait_for_kernel("fd00::2", "discard").await;
-    let is_pinned = || {
-        let pinned = relay.get_kernel_status().pinned_addresses;
-        pinned.contains(&"fd00::1".parse().unwrap())
-    };
-    wait_until(async || is_pinned()).await;
-    run_ip("link set v0 down");
-    wait_until(async || !is_pinned()).await;
-    // A stopped relay always loses the race with the host's configuration.
-    relay.stop().await;
-    run_commands(&["link set v0 up", "address add fd00::100/64 dev v0 nodad"]);
-    try_ip("route add default via fd00::1").expect("the kernel refuses the host's route");
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
-#[should_panic(expected = "the kernel refuses the standby route")]
-async fn let_host_replace_standby_route_through_covered_ipv6_gateway() {
-    enter_namespace_or_panic("the kernel refuses the standby route");
-    let mut router = Router::new();
-    router.add_remote_nodes();
-    let command = "route replace default via fd01::1 metric 1500";
-    run_ip(command);
-    router.publish_routes(&["fd01::/120 discard"]);
-    let _relay = router.start_relay().await;
-    wait_for_kernel("fd01::2", "discard").await;
-    try_ip(command).expect("the kernel refuses the standby route");
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
-async fn keep_catching_up_after_search_that_precedes_pins() {
+async fn keep_catching_up_after_search_that_precedes_control_routes() {
     if !enter_namespace() {
         return;
     }
@@ -266,72 +175,12 @@ async fn keep_catching_up_after_search_that_precedes_pins() {
     run_commands(&["route delete default", "route flush proto 203"]);
     let connector = router.config.follower.get_connector().clone();
     router.config.follower = FollowerConfig::new(connector.with_pinned_node(1).unwrap());
-    // Every search fails at once, as one does before the pins exist.
+    // Every search fails at once, as one does while a wrong route covers the sources.
     run_ip("rule add to 198.51.100.1 unreachable");
     let started_at = Instant::now();
     let relay = router.start_relay().await;
     assert!(started_at.elapsed() >= Duration::from_secs(3));
     assert!(relay.get_view().is_some());
-}
-
-/// Routes the nodes through the link `overlay`, which `commands` create, and discards 203.0.113.0/24.
-async fn check_path_to_tunnel_endpoint(commands: &[&str]) -> (Relay, Router) {
-    let mut router = Router::new();
-    router.add_remote_nodes();
-    run_commands(commands);
-    run_commands(&[
-        "address add 172.31.0.2/30 dev overlay",
-        "route add 198.51.100.0/24 via 172.31.0.1",
-    ]);
-    router.publish_routes(&["203.0.113.0/24 discard"]);
-    let relay = router.start_relay().await;
-    wait_for_kernel("203.0.113.1", "discard").await;
-    assert_eq!(
-        get_kernel_gateway("203.0.113.9"),
-        "10.0.0.1",
-        "the tunnel has no path"
-    );
-    (relay, router)
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
-async fn keep_path_to_endpoint_of_nested_tunnel() {
-    if enter_namespace() {
-        check_path_to_tunnel_endpoint(&[
-            "link add underlay up type vxlan id 7 remote 203.0.113.9 dstport 4789",
-            "address add fd02::2/64 dev underlay nodad",
-            "link add overlay up type vxlan id 8 remote fd02::1 dstport 4790",
-        ])
-        .await;
-    }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
-async fn keep_path_to_endpoint_of_tunnel_below_macvlan() {
-    if !enter_namespace() {
-        return;
-    }
-    let _relay = check_path_to_tunnel_endpoint(&[
-        "link add lower up type vxlan id 7 remote 203.0.113.9 dstport 4789",
-        "link add unused up type vxlan id 8 remote 203.0.113.10 dstport 4789",
-        "link add overlay up link lower type macvlan",
-    ])
-    .await;
-    assert_eq!(get_kernel_gateway("203.0.113.10"), "discard");
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
-#[should_panic(expected = "the tunnel has no path")]
-async fn keep_path_to_endpoint_of_tunnel_below_bridge() {
-    enter_namespace_or_panic("the tunnel has no path");
-    check_path_to_tunnel_endpoint(&[
-        "link add overlay up type bridge",
-        "link add port up master overlay type vxlan id 7 remote 203.0.113.9 dstport 4789",
-    ])
-    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -351,7 +200,7 @@ async fn apply_certified_route_to_endpoint_of_unrelated_bridge_port() {
         "route add 198.51.100.0/24 via 172.31.0.1",
     ]);
     router.publish_routes(&["203.0.113.0/24 discard"]);
-    let _relay = router.start_relay().await;
+    let _relay = start_after_refusal(&mut router, "the link port", &["198.51.100.1/32"]).await;
     wait_for_kernel("203.0.113.1", "discard").await;
     assert_eq!(get_kernel_gateway("203.0.113.9"), "discard");
 }
@@ -382,7 +231,13 @@ async fn keep_path_to_endpoints_of_encapsulating_routes() {
         "203.0.113.0/24 discard",
         "2001:db9::/32 discard",
     ]);
-    let _relay = router.start_relay().await;
+    let endpoints = [
+        "172.31.0.0/29",
+        "203.0.113.8/30",
+        "203.0.113.12/32",
+        "2001:db9::9/128",
+    ];
+    let _relay = start_after_refusal(&mut router, "an encapsulating route", &endpoints).await;
     wait_for_kernel("2001:db9::1", "discard").await;
     let addresses = [9, 10, 11, 12, 13].map(|host| format!("203.0.113.{host}"));
     assert_eq!(
@@ -391,54 +246,13 @@ async fn keep_path_to_endpoints_of_encapsulating_routes() {
     );
     assert_eq!(get_kernel_gateway("2001:db9::9"), "fd00::1");
     assert_eq!(run_ip("route get 172.31.0.1")[0]["dev"], "overlay");
+    let route = run_ip("route get fibmatch 198.51.100.1")[0].to_string();
+    assert!(route.contains("203.0.113.9"), "{route}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
 #[cfg_attr(feature = "ignore-kernel-tests", ignore)]
-async fn keep_endpoint_of_absent_encapsulating_route_while_its_link_exists() {
-    if !enter_namespace() {
-        return;
-    }
-    let mut router = Router::new();
-    router.add_remote_nodes();
-    let add_link = "link add overlay up type vxlan external dstport 4789";
-    run_commands(&[
-        add_link,
-        "route add 198.51.100.0/24 encap ip id 7 dst 203.0.113.9 dev overlay",
-    ]);
-    router.publish_routes(&["203.0.113.0/24 discard"]);
-    let relay = router.start_relay().await;
-    wait_for_kernel("203.0.113.1", "discard").await;
-    relay.stop().await;
-
-    // After a reboot, the link appears later than the relay, and the route later still.
-    run_commands(&["link delete overlay", "route flush proto 203"]);
-    let _relay = router.start_relay().await;
-    wait_for_kernel("203.0.113.9", "discard").await;
-    run_ip(add_link);
-    wait_for_kernel("203.0.113.9", "10.0.0.1").await;
-    run_ip("route add 198.51.100.0/24 encap ip id 7 dst 203.0.113.10 dev overlay");
-    wait_for_kernel("203.0.113.10", "10.0.0.1").await;
-    wait_for_kernel("203.0.113.9", "discard").await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
-#[should_panic(expected = "the tunnel has no path")]
-async fn keep_path_to_tunnel_endpoint_that_link_does_not_name() {
-    enter_namespace_or_panic("the tunnel has no path");
-    run_ip("link add overlay up type vxlan id 7 dstport 4789");
-    let arguments = "fdb append 00:00:00:00:00:00 dev overlay dst 203.0.113.9".split(' ');
-    let status = std::process::Command::new("bridge")
-        .args(arguments)
-        .status();
-    assert!(status.unwrap().success());
-    check_path_to_tunnel_endpoint(&[]).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
-async fn remove_pin_of_former_ipv6_source_on_link() {
+async fn release_former_ipv6_source_on_link() {
     if !enter_namespace() {
         return;
     }
@@ -454,13 +268,16 @@ async fn remove_pin_of_former_ipv6_source_on_link() {
     let relay = router.start_relay().await;
     wait_until(async || !relay.get_kernel_status().is_loading).await;
     let pinned = relay.get_kernel_status().pinned_addresses;
-    assert!(!pinned.contains(&source), "a former source keeps its pin");
+    assert!(
+        !pinned.contains(&source),
+        "a former source is still protected"
+    );
     wait_for_kernel("fd00::7", "discard").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 #[cfg_attr(feature = "ignore-kernel-tests", ignore)]
-async fn keep_pin_of_former_ipv6_gateway_that_was_also_source() {
+async fn protect_former_ipv6_gateway_that_was_also_source() {
     if !enter_namespace() {
         return;
     }
@@ -485,61 +302,11 @@ async fn keep_pin_of_former_ipv6_gateway_that_was_also_source() {
 
 #[tokio::test(flavor = "multi_thread")]
 #[cfg_attr(feature = "ignore-kernel-tests", ignore)]
-async fn restore_pins_from_file_without_roles() {
-    if !enter_namespace() {
-        return;
-    }
-    let mut router = Router::new();
-    router.add_remote_nodes();
-    run_commands(&["route delete default", "-6 route delete default"]);
-    let parse_address = |text: &str| text.parse::<IpAddr>().unwrap();
-    // The gateway, interface index, `is_onlink`, source address, size limits and link name.
-    let build_paths = |gateway: Option<&str>| {
-        let gateway = gateway.map(parse_address);
-        vec![(gateway, 0u32, false, None::<IpAddr>, [0u32; 2], "v0")]
-    };
-    let paths = BTreeMap::from([
-        (parse_address("198.51.100.1"), build_paths(Some("10.0.0.1"))),
-        (parse_address("fd00::1"), build_paths(None)),
-        (parse_address("fd00::7"), build_paths(None)),
-    ]);
-    let upstream_addresses = vec![SocketAddr::new(parse_address("fd00::7"), 1)];
-    let upstream_relays = BTreeMap::from([("upstream.test:1", upstream_addresses)]);
-    let format = FileFormat {
-        name: "pin file",
-        magic: *b"CURLEWPN",
-        version: 1,
-    };
-    let encoded = encode_borsh(&(paths, upstream_relays, Vec::<IpAddr>::new()));
-    write_value(
-        &router.config.data_directory.join("pins"),
-        &format,
-        &encoded,
-    )
-    .unwrap();
-
-    let _files = mount_resolver_files();
-    router.config.follower.upstream_relays = vec!["upstream.test:1".into()];
-    router.publish_routes(&["fd00::/120 discard"]);
-    let relay = start_with_discarded_nodes(&mut router).await;
-    wait_for_kernel("fd00::2", "discard").await;
-    assert_eq!(get_kernel_gateway("198.51.100.1"), "10.0.0.1");
-    assert_eq!(run_ip("route get fd00::7")[0]["dev"], "v0");
-    relay.stop().await;
-
-    router.config.follower.upstream_relays.clear();
-    let _relay = router.start_relay().await;
-    wait_for_kernel("fd00::7", "discard").await;
-    run_ip("route add default via fd00::1 dev v0");
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
 async fn keep_path_that_port_rule_selects() {
     if !enter_namespace() {
         return;
     }
-    let route = get_pinned_route(&[
+    let route = get_route_to_node(&[
         "route add default via 10.0.1.7 table 7",
         "rule add priority 10 lookup main suppress_prefixlength 0",
         "rule add priority 20 ipproto tcp dport 2 unreachable",
@@ -561,78 +328,6 @@ async fn keep_path_to_loopback_source() {
     router.publish_routes(&["127.0.1.0/24 discard"]);
     let _relay = start_with_discarded_nodes(&mut router).await;
     assert_eq!(run_ip("route get 127.0.1.1")[0]["type"], "local");
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
-async fn restore_pin_without_host_path_after_carrier_loss_and_health_report() {
-    if !enter_namespace() {
-        return;
-    }
-    let mut router = Router::new();
-    router.add_remote_nodes();
-    let relay = start_with_discarded_nodes(&mut router).await;
-    run_commands(&["route delete default", "route add 172.16.0.1 via 10.0.0.1"]);
-    // This route shows that the relay has seen both commands.
-    router.publish_routes(&["192.0.2.0/24 172.16.0.1"]);
-    wait_for_kernel("192.0.2.1", "10.0.0.1").await;
-    router.publish_routes(&["198.51.100.0/24", "192.0.2.0/24 10.0.0.1 10.0.1.1"]);
-    wait_for_kernel("198.51.100.3", "none").await;
-
-    run_ip("link set v1 down");
-    wait_until(async || !relay.get_kernel_status().unresolved_next_hops.is_empty()).await;
-    run_ip("link set v1 up");
-    for (is_healthy, gateway) in [(true, "10.0.0.1"), (false, "10.0.1.1")] {
-        relay
-            .report_next_hop([10, 0, 0, 1].into(), is_healthy)
-            .unwrap();
-        wait_for_kernel("192.0.2.1", gateway).await;
-        wait_for_kernel("198.51.100.1", "10.0.0.1").await;
-    }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
-async fn restore_pin_without_host_path_after_reboot() {
-    if !enter_namespace() {
-        return;
-    }
-    let mut router = Router::new();
-    router.add_remote_nodes();
-    start_with_discarded_nodes(&mut router).await.stop().await;
-
-    // The link appears after the relay has started, with another index and no default route.
-    run_commands(&["link delete v0", "route flush proto 203"]);
-    let _relay = start_with_discarded_nodes(&mut router).await;
-    crate::namespace::set_up_link();
-    wait_for_kernel("198.51.100.1", "10.0.0.1").await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
-async fn keep_pin_of_upstream_relay_until_its_name_resolves() {
-    if !enter_namespace() {
-        return;
-    }
-    let mut router = Router::new();
-    let [hosts, _name_servers] = mount_resolver_files();
-    std::fs::write(&hosts, "198.51.100.7 upstream.test\n").unwrap();
-    router.config.follower.upstream_relays = vec!["upstream.test:1".into()];
-    run_ip("route add default via 10.0.0.1");
-    let relay = start_with_discarded_nodes(&mut router).await;
-    wait_for_kernel("198.51.100.7", "10.0.0.1").await;
-    relay.stop().await;
-
-    std::fs::write(&hosts, "").unwrap();
-    run_ip("route delete default");
-    let relay = router.start_relay().await;
-    wait_until(async || !relay.get_kernel_status().is_loading).await;
-    assert_eq!(get_kernel_gateway("198.51.100.7"), "10.0.0.1");
-    relay.stop().await;
-
-    std::fs::write(&hosts, "198.51.100.8 upstream.test\n").unwrap();
-    let _relay = router.start_relay().await;
-    wait_for_kernel("198.51.100.7", "discard").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -665,7 +360,7 @@ async fn try_certified_path_while_host_path_delivers_no_view() {
 
 #[tokio::test(flavor = "multi_thread")]
 #[cfg_attr(feature = "ignore-kernel-tests", ignore)]
-async fn try_certified_path_through_first_gateway_of_multipath_pin() {
+async fn try_certified_path_through_first_gateway_of_multipath_host_route() {
     if !enter_namespace() {
         return;
     }
@@ -678,13 +373,13 @@ async fn try_certified_path_through_first_gateway_of_multipath_pin() {
     ]);
     router.publish_routes(&["198.51.100.0/24 10.0.0.1"]);
     let _relay = router.start_relay().await;
-    for gateway in [Value::Null, json!("10.0.0.1")] {
-        wait_until(async || {
-            tokio::time::sleep(Duration::from_millis(200)).await;
-            (run_ip("route show 198.51.100.7").iter()).any(|pin| pin["gateway"] == gateway)
-        })
-        .await;
-    }
+    wait_for_kernel("198.51.100.3", "10.0.0.1").await;
+    assert!(run_ip("route get fibmatch 198.51.100.7")[0]["nexthops"].is_array());
+    wait_until(async || {
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        run_ip("route get fibmatch 198.51.100.7")[0]["gateway"] == "10.0.0.1"
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -706,7 +401,7 @@ async fn probe_next_hop_through_host_path() {
 
 #[tokio::test(flavor = "multi_thread")]
 #[cfg_attr(feature = "ignore-kernel-tests", ignore)]
-async fn unpin_former_source_while_another_name_is_unresolved() {
+async fn release_former_source_while_another_name_is_unresolved() {
     if !enter_namespace() {
         return;
     }
@@ -742,11 +437,273 @@ async fn keep_host_path_to_name_server_while_names_resolve() {
     let _relay = router.start_relay().await;
     wait_for_kernel("198.51.100.3", "10.0.1.9").await;
     wait_for_kernel("198.51.100.7", "10.0.0.1").await;
-    // Pins are written in the order of their addresses, so the name server's comes first.
+    // Fallback paths are written in the order of their addresses, so the name server's comes first.
     wait_until(async || {
         tokio::time::sleep(Duration::from_millis(200)).await;
         get_kernel_gateway("198.51.100.7") == "10.0.1.9"
     })
     .await;
     assert_eq!(get_kernel_gateway("198.51.100.5"), "10.0.0.1");
+}
+
+/// Checks that the relay refuses `tunnel`, and then starts it with `control_prefixes`.
+async fn start_after_refusal(
+    router: &mut Router,
+    tunnel: &str,
+    control_prefixes: &[&str],
+) -> Relay {
+    let error = Relay::start(router.config.clone()).await.err().unwrap();
+    let message = error.to_string();
+    assert!(
+        matches!(error, Error::UnprotectedTunnel { .. }),
+        "{message}"
+    );
+    assert!(
+        message.contains(tunnel) && message.contains("--control-prefix"),
+        "{message}"
+    );
+    assert!(run_ip("route show proto 203").is_empty());
+    let prefixes = control_prefixes.iter().map(|text| text.parse().unwrap());
+    router.config.control_prefixes = prefixes.collect();
+    router.start_relay().await
+}
+
+/// Routes the nodes through the link `overlay`, which `commands` create, and whose endpoint is 203.0.113.9.
+async fn check_path_to_tunnel_endpoint(commands: &[&str], tunnel: &str) {
+    let mut router = Router::new();
+    router.add_remote_nodes();
+    run_commands(commands);
+    run_commands(&[
+        "address add 172.31.0.2/30 dev overlay",
+        "route add 198.51.100.0/24 via 172.31.0.1",
+    ]);
+    router.publish_routes(&["203.0.113.0/24 discard", "203.0.113.9/32 discard"]);
+    let _relay = start_after_refusal(&mut router, tunnel, &["203.0.113.8/30"]).await;
+    wait_for_kernel("203.0.113.1", "discard").await;
+    router.publish_routes(&["203.0.113.8/31 discard", "192.0.2.0/24 discard"]);
+    wait_for_kernel("192.0.2.1", "discard").await;
+    assert_eq!(get_kernel_gateway("203.0.113.9"), "10.0.0.1");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+async fn keep_path_to_endpoint_of_nested_tunnel() {
+    if !enter_namespace() {
+        return;
+    }
+    let commands = [
+        "link add underlay up type vxlan id 7 remote 203.0.113.9 dstport 4789",
+        "address add fd02::2/64 dev underlay nodad",
+        "link add overlay up type vxlan id 8 remote fd02::1 dstport 4790",
+    ];
+    check_path_to_tunnel_endpoint(&commands, "the link overlay").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+async fn keep_path_to_endpoint_of_tunnel_below_macvlan() {
+    if !enter_namespace() {
+        return;
+    }
+    let commands = [
+        "link add lower up type vxlan id 7 remote 203.0.113.9 dstport 4789",
+        "link add overlay up link lower type macvlan",
+    ];
+    check_path_to_tunnel_endpoint(&commands, "the link lower").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+async fn keep_path_to_endpoint_of_tunnel_below_bridge() {
+    if !enter_namespace() {
+        return;
+    }
+    let commands = [
+        "link add overlay up type bridge",
+        "link add port up master overlay type vxlan id 7 remote 203.0.113.9 dstport 4789",
+    ];
+    check_path_to_tunnel_endpoint(&commands, "the link port").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+async fn keep_path_to_tunnel_endpoint_that_link_does_not_name() {
+    if !enter_namespace() {
+        return;
+    }
+    let commands = ["link add overlay up type vxlan id 7 dstport 4789"];
+    check_path_to_tunnel_endpoint(&commands, "the link overlay").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+async fn refuse_ipsec_policy_without_control_prefix() {
+    if !enter_namespace() {
+        return;
+    }
+    let mut router = Router::new();
+    router.add_remote_nodes();
+    run_ip(
+        "xfrm policy add dst 198.51.100.0/24 dir out tmpl src 10.0.0.100 dst 203.0.113.9 proto esp mode tunnel",
+    );
+    start_after_refusal(&mut router, "an IPsec policy", &["203.0.113.9/32"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+async fn accept_unrelated_tunnel_and_report_one_that_later_leads_to_source() {
+    if !enter_namespace() {
+        return;
+    }
+    let mut router = Router::new();
+    router.add_remote_nodes();
+    run_ip("link add overlay up type vxlan id 7 remote 203.0.113.9 dstport 4789");
+    let relay = start_with_discarded_nodes(&mut router).await;
+    assert_eq!(relay.get_kernel_status().tunnel_error, None);
+    run_ip("route add 198.51.100.2 dev overlay");
+    wait_until(async || relay.get_kernel_status().tunnel_error.is_some()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+async fn let_host_add_route_through_covered_ipv6_gateway_after_link_restart() {
+    if !enter_namespace() {
+        return;
+    }
+    let mut router = Router::new();
+    router.add_remote_nodes();
+    router.publish_routes(&["fd00::/120 discard"]);
+    let relay = router.start_relay().await;
+    wait_for_kernel("fd00::2", "discard").await;
+    run_ip("link set v0 down");
+    router.publish_routes(&["192.0.2.0/24 10.0.0.1"]);
+    wait_until(async || !relay.get_kernel_status().unresolved_next_hops.is_empty()).await;
+    // A stopped relay always loses a race with the host's configuration.
+    relay.stop().await;
+    run_commands(&["link set v0 up", "address add fd00::100/64 dev v0 nodad"]);
+    run_ip("route add default via fd00::1");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+async fn let_host_replace_standby_route_through_covered_ipv6_gateway() {
+    if !enter_namespace() {
+        return;
+    }
+    let mut router = Router::new();
+    router.add_remote_nodes();
+    let command = "route replace default via fd01::1 metric 1500";
+    run_ip(command);
+    router.publish_routes(&["fd01::/120 discard"]);
+    let _relay = router.start_relay().await;
+    wait_for_kernel("fd01::2", "discard").await;
+    run_ip(command);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+async fn split_route_only_while_it_would_outrank_host_route() {
+    if !enter_namespace() {
+        return;
+    }
+    let mut router = Router::new();
+    router.add_remote_nodes();
+    run_commands(&[
+        "route add 198.51.100.0/24 via 10.0.0.7",
+        "route add 198.51.101.0/24 via 10.0.0.8",
+    ]);
+    router.publish_routes(&["198.51.0.0/16 10.0.1.9 10.0.0.9"]);
+    let relay = router.start_relay().await;
+    wait_for_agreement(&relay, "198.51.1.1", "10.0.1.9").await;
+    assert_eq!(run_ip("route show proto 203").len(), 1);
+
+    // The fragments leave each address the route that it would have beside the whole route.
+    run_commands(&[
+        "route add 198.51.100.0/31 via 10.0.0.6",
+        "route delete 198.51.100.0/24",
+    ]);
+    wait_until(async || run_ip("route show 198.51.0.0/16").is_empty()).await;
+    wait_for_agreement(&relay, "198.51.100.3", "10.0.1.9").await;
+    let addresses = ["100.0", "100.1", "100.2", "101.1"].map(|end| format!("198.51.{end}"));
+    assert_eq!(
+        addresses.map(|address| get_kernel_gateway(&address)),
+        ["10.0.0.6", "10.0.0.6", "10.0.0.1", "10.0.0.8"]
+    );
+    relay.report_next_hop([10, 0, 1, 9].into(), false).unwrap();
+    wait_for_agreement(&relay, "198.51.200.1", "10.0.0.9").await;
+    router.publish_routes(&["198.51.128.0/17 discard"]);
+    wait_for_agreement(&relay, "198.51.200.1", "discard").await;
+    router.publish_routes(&["198.51.128.0/17"]);
+    wait_for_agreement(&relay, "198.51.200.1", "10.0.0.9").await;
+    run_ip("route delete 198.51.128.0/17 proto 203");
+    wait_for_agreement(&relay, "198.51.200.1", "10.0.0.9").await;
+
+    run_ip("route add 198.51.100.0/24 via 10.0.0.7");
+    wait_until(async || run_ip("route show proto 203").len() == 1).await;
+    wait_for_agreement(&relay, "198.51.1.1", "10.0.0.9").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+async fn replace_host_routes_of_previous_release() {
+    if !enter_namespace() {
+        return;
+    }
+    let mut router = Router::new();
+    router.add_remote_nodes();
+    run_commands(&[
+        "route add blackhole 198.51.100.0/24 proto 203 metric 2030",
+        "route add 198.51.100.1 via 10.0.0.2 proto 203 metric 2030",
+    ]);
+    let _relay = router.start_relay().await;
+    wait_for_kernel("198.51.100.1", "10.0.0.1").await;
+    assert_eq!(get_kernel_gateway("198.51.100.2"), "10.0.0.1");
+    assert_eq!(get_kernel_gateway("198.51.100.3"), "discard");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+async fn restore_fallback_path_after_carrier_loss_and_health_report() {
+    if !enter_namespace() {
+        return;
+    }
+    let mut router = Router::new();
+    router.add_remote_nodes();
+    router.publish_routes(&["198.51.100.0/24 10.0.0.2"]);
+    let relay = router.start_relay().await;
+    wait_for_kernel("198.51.100.3", "10.0.0.2").await;
+    run_ip("route delete default");
+    wait_for_kernel("198.51.100.1", "10.0.0.2").await;
+    router.publish_routes(&["198.51.100.0/24", "192.0.2.0/24 10.0.0.2 10.0.1.1"]);
+    wait_for_kernel("198.51.100.3", "none").await;
+
+    run_ip("link set v1 down");
+    wait_until(async || !relay.get_kernel_status().unresolved_next_hops.is_empty()).await;
+    run_ip("link set v1 up");
+    for (is_healthy, gateway) in [(true, "10.0.0.2"), (false, "10.0.1.1")] {
+        (relay.report_next_hop([10, 0, 0, 2].into(), is_healthy)).unwrap();
+        wait_for_kernel("192.0.2.1", gateway).await;
+        wait_for_kernel("198.51.100.1", "10.0.0.2").await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+async fn follow_address_of_upstream_relay_across_restarts() {
+    if !enter_namespace() {
+        return;
+    }
+    let mut router = Router::new();
+    let [hosts, _name_servers] = mount_resolver_files();
+    std::fs::write(&hosts, "198.51.100.7 upstream.test\n").unwrap();
+    router.config.follower.upstream_relays = vec!["upstream.test:1".into()];
+    run_ip("route add default via 10.0.0.1");
+    let relay = start_with_discarded_nodes(&mut router).await;
+    wait_for_kernel("198.51.100.7", "10.0.0.1").await;
+    relay.stop().await;
+
+    std::fs::write(&hosts, "198.51.100.8 upstream.test\n").unwrap();
+    let _relay = router.start_relay().await;
+    wait_for_kernel("198.51.100.8", "10.0.0.1").await;
+    wait_for_kernel("198.51.100.7", "discard").await;
 }

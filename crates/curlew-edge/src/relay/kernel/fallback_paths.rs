@@ -1,0 +1,143 @@
+//! Paths of certified routes for the sources that the host's own routes do not reach.
+//!
+//! Each is a host route that does not follow its certified route, so a wrong update cannot take it away.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
+use std::time::Duration;
+
+use curlew_client::follower::{FollowerStatus, SourceAddresses};
+use curlew_table::iter_covering_prefixes;
+use curlew_types::SelectedTable;
+
+use super::mirror::RouteMap;
+use crate::relay::netlink::route::{Action, ForwardingPath};
+use crate::relay::resolver::Resolver;
+
+/// Each time that this has passed without a view, the sources try other paths. It exceeds the
+/// follower's longest backoff.
+pub(super) const ROTATION_INTERVAL: Duration = Duration::from_secs(30);
+/// Time for which a source that does not answer leaves a route of the host that looks healthy, since a
+/// gateway may answer and yet forward nothing. It exceeds the follower's longest backoff plus one search.
+const PROBE_DURATION: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy)]
+struct Fallback {
+    path: ForwardingPath,
+    /// The rotation in which it was selected.
+    rotation: u64,
+    /// It was selected although the host's route looked healthy.
+    is_probe: bool,
+}
+
+#[derive(Default)]
+pub(super) struct FallbackPaths(BTreeMap<IpAddr, Fallback>);
+
+pub(super) struct FallbackInputs<'a> {
+    pub sources: &'a SourceAddresses,
+    pub status: &'a FollowerStatus,
+    pub table: Option<&'a SelectedTable>,
+    pub installed: &'a RouteMap,
+    pub resolver: &'a Resolver,
+    pub time_without_view: Duration,
+}
+
+impl FallbackPaths {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn has_probe(&self) -> bool {
+        self.0.values().any(|fallback| fallback.is_probe)
+    }
+
+    pub fn iter_paths(&self) -> impl Iterator<Item = (IpAddr, ForwardingPath)> {
+        (self.0.iter()).map(|(address, fallback)| (*address, fallback.path))
+    }
+
+    pub fn update_paths(&mut self, inputs: &FallbackInputs) {
+        let (sources, status) = (inputs.sources, inputs.status);
+        let subscribed = (status.source.as_ref()).map(|source| sources.list_addresses(source));
+        let subscribed = subscribed.unwrap_or_default();
+        let mut unreachable = BTreeSet::from_iter(
+            (status.unreachable_sources.iter()).flat_map(|source| sources.list_addresses(source)),
+        );
+        unreachable.extend(sources.list_unreachable_name_servers());
+        let select_fallback = |address| {
+            let is_subscribed = subscribed.contains(&address);
+            let is_unreachable = unreachable.contains(&address) && !is_subscribed;
+            let fallback = self.select_fallback(address, is_subscribed, is_unreachable, inputs)?;
+            Some((address, fallback))
+        };
+        let addresses = sources.to_set().into_iter();
+        self.0 = addresses.filter_map(select_fallback).collect();
+    }
+
+    fn select_fallback(
+        &self,
+        address: IpAddr,
+        is_subscribed: bool,
+        is_unreachable: bool,
+        inputs: &FallbackInputs,
+    ) -> Option<Fallback> {
+        let resolver = inputs.resolver;
+        let has_host_route = (resolver.host.list_covering_actions(address).iter()).any(|action| {
+            matches!(action, Action::Local | Action::Encapsulate(_))
+                || action
+                    .get_path()
+                    .is_some_and(|path| resolver.is_working(&path))
+        });
+        let (elapsed_s, interval_s) = (
+            inputs.time_without_view.as_secs(),
+            ROTATION_INTERVAL.as_secs(),
+        );
+        let rotation = elapsed_s / interval_s;
+        let is_probe_due = rotation > 0 && elapsed_s % interval_s < PROBE_DURATION.as_secs();
+        let is_needed = !has_host_route || is_probe_due && is_unreachable;
+        let find_installed = || {
+            let path = inputs.installed.get(&address.into())?.get_path()?;
+            (!has_host_route).then_some(Fallback {
+                path,
+                rotation,
+                is_probe: false,
+            })
+        };
+        let current = self.0.get(&address).copied().or_else(find_installed);
+        if !is_needed && !current.is_some_and(|current| current.is_probe && is_subscribed) {
+            return None;
+        }
+        let mut paths = inputs.list_certified_paths(address);
+        if let Some(current) = current.filter(|current| resolver.is_working(&current.path))
+            && (rotation == 0 || rotation == current.rotation || is_subscribed)
+            && (!has_host_route || paths.contains(&current.path))
+        {
+            return Some(Fallback {
+                rotation,
+                ..current
+            });
+        }
+        paths.retain(|path| is_needed && current.is_none_or(|current| current.path != *path));
+        let Some(index) = (rotation.saturating_sub(1) as usize).checked_rem(paths.len()) else {
+            // Its link may return, and a gateway that is reported as down may still reach the source.
+            return current.filter(|_| !has_host_route);
+        };
+        Some(Fallback {
+            path: paths[index],
+            rotation,
+            is_probe: has_host_route,
+        })
+    }
+}
+
+impl FallbackInputs<'_> {
+    /// Lists the working paths of the routes that cover `address`, the most specific first.
+    fn list_certified_paths(&self, address: IpAddr) -> Vec<ForwardingPath> {
+        let paths = iter_covering_prefixes(address).filter_map(|prefix| {
+            let route = self.table?.get_entry(&prefix)?.route?;
+            ((self.resolver).select_for_prefix(prefix, route.get_next_hops())?).get_path()
+        });
+        paths
+            .filter(|path| self.resolver.is_working(path))
+            .collect()
+    }
+}

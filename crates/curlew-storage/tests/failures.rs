@@ -4,7 +4,7 @@ use std::sync::{Arc, LazyLock};
 
 use curlew_storage::chunk_file::ChunkFile;
 use curlew_storage::view_store::ViewStore;
-use curlew_storage::{Disk, Segment};
+use curlew_storage::{Contents, Disk, Segment};
 use curlew_table::{Entry, Prefix, Record, Table};
 use curlew_test_disk::{SimulatedDisk, inject_each_failure};
 use curlew_types::frame::FileFormat;
@@ -84,7 +84,7 @@ fn keep_exactly_confirmed_records_when_appends_continue_after_error() {
         let (mut confirmed, mut has_failed) = (vec![vec![0u8]], false);
         let mut log = file.open_log(file.replace(&confirmed).unwrap()).unwrap();
         start_countdown();
-        for length in [90, 200, 20, 300] {
+        for length in [90, 300, 20, 10] {
             let record = vec![length as u8; length];
             match log.append_record(&record) {
                 Ok(()) => {
@@ -96,9 +96,17 @@ fn keep_exactly_confirmed_records_when_appends_continue_after_error() {
         }
         cut_power(simulated);
         let contents = file.decode::<Vec<u8>>(&file.read_bytes().unwrap().unwrap());
-        let records = contents.unwrap().records;
+        let Contents {
+            records,
+            length,
+            is_torn,
+        } = contents.unwrap();
+        assert!(has_failed || !is_torn);
         assert!(records.starts_with(&confirmed));
         assert!(records.len() <= confirmed.len() + usize::from(has_failed));
+        file.open_log(length).unwrap();
+        simulated.lose_power();
+        assert_eq!(file.read_bytes().unwrap().unwrap().len() as u64, length);
     });
 }
 

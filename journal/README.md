@@ -119,6 +119,7 @@ The [manual](../README.md#manual) describes the present, and the status says wha
 | [054](054-fuzzy-snapshots.md) | Fuzzy snapshots and the log limit | In use |
 | [113](113-snapshot-and-log-cost.md) | The CPU cost of snapshots and the log | In use |
 | [1063](1063-building-the-table-once.md) | Building the table once in a restart | In use |
+| [1280](1280-one-store.md) | One store | In use |
 
 ## Catch-up
 
@@ -127,12 +128,13 @@ The [manual](../README.md#manual) describes the present, and the status says wha
 | [024](024-sharing-catch-up.md) | One copy per returning region | In use |
 | [025](025-catch-up-timeouts.md) | Telling a silent source from a slow link | In use |
 | [041](041-resuming-after-a-crash.md) | Resuming a transfer after a crash | In use |
-| [042](042-slow-chunk-sources.md) | Sources that are slow on purpose | In use |
+| [042](042-slow-chunk-sources.md) | Sources that are slow on purpose | Partly replaced by [1281](1281-one-table-transfer.md) |
 | [098](098-rejoin-on-real-processes.md) | A rejoin on real processes | Measurement |
 | [120](120-small-differences.md) | Sending only the records that differ | In use |
 | [121](121-cost-of-a-full-rejoin.md) | What a full rejoin costs the other regions | Measurement |
 | [123](123-bandwidth-probes.md) | Measuring a link before hedging on it | In use |
 | [125](125-serving-allowances.md) | A long-run limit on catch-up work | In use |
+| [1281](1281-one-table-transfer.md) | One table transfer, and a race in place of its timeout | In use |
 
 ## Epoch changes
 

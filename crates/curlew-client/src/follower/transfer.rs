@@ -3,8 +3,8 @@
 //! If the transfer starts at height H0 and every chunk is from a view in
 //! H0..=Hn, then the local table, the chunks and the deltas from H0 to Hn join to the table at Hn.
 //!
-//! A transfer has no timeout, since a slow source cannot be told from a slow link. It ends early only
-//! if another source proves to be twice as fast.
+//! A slow source cannot be told from a slow link. So a transfer that makes any progress ends early
+//! only if another source proves to be twice as fast.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -17,7 +17,7 @@ use curlew_storage::chunk_file::ChunkFile;
 use curlew_table::{MAX_CHUNK_RECORD_COUNT, Table};
 use curlew_types::{Cluster, Height};
 use tokio::sync::{mpsc, watch};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::batch::{Batch, TransferOffer};
 use super::chunk_fetcher::{ChunkFetcher, Progress};
@@ -29,7 +29,12 @@ use crate::table_sync::join_chunks;
 /// A source that covers fewer records in one interval is raced against another over this many.
 const RACE_RECORD_COUNT: usize = 300_000;
 /// It doubles with each race, which bounds their share of a slow link.
-const RACE_INTERVAL: Backoff = Backoff::new(Duration::from_secs(3), Duration::from_secs(200));
+const RACE_INTERVAL: Backoff = Backoff::new(Duration::from_secs(3), STALL_TIMEOUT);
+/// Limit on the time without any chunk, if no other source is faster.
+const STALL_TIMEOUT: Duration = Duration::from_secs(200);
+/// A snapshot starts at the first key, and a busy server evicts that of a slow reader. So after this
+/// many interruptions a transfer compares its table, which keeps the chunks so far.
+const MAX_SNAPSHOT_ATTEMPT_COUNT: u32 = 2;
 /// Most sources that are asked for a certificate to find the other one of a race.
 const MAX_RIVAL_SEARCH_COUNT: usize = 16;
 
@@ -40,6 +45,7 @@ pub(super) struct Transfer {
     /// A chunk of an earlier epoch may hold routes whose tombstones have been collected.
     pub minimum_epoch: u64,
     race_interval: Backoff,
+    interruption_count: u32,
     /// The records in `table` when [`Self::take_growth`] last returned true, or at the start.
     base_record_count: usize,
     chunk_file: Option<Arc<ChunkFile>>,
@@ -66,6 +72,7 @@ impl Transfer {
             minimum_epoch: cluster.get_file().get_minimum_table_epoch(),
             chunk_file: chunk_file.map(Arc::new),
             race_interval: RACE_INTERVAL,
+            interruption_count: 0,
         }
     }
 
@@ -84,12 +91,15 @@ impl Transfer {
     /// table that the deltas of `batch` apply to.
     pub async fn fetch_table(
         &mut self,
-        offer: TransferOffer,
+        mut offer: TransferOffer,
         batch: &mut Batch,
         subscription: &mut Subscription,
         context: &Context,
     ) -> Result<Table, NodeFailure> {
         (context.status).send_modify(|status| status.transfer_count += 1);
+        if self.interruption_count >= MAX_SNAPSHOT_ATTEMPT_COUNT {
+            offer.transfer_count = 0;
+        }
         let mut fetcher = ChunkFetcher::new(
             subscription,
             offer,
@@ -98,12 +108,10 @@ impl Transfer {
             context,
         );
         fetcher.chunk_file = self.chunk_file.clone();
-        let race = wait_for_faster_source(
-            &self.progress,
-            &mut self.race_interval,
-            batch.get_height(),
-            context,
-        );
+        let start_height = batch.get_height();
+        let race = wait_for_faster_source(&self.progress, &mut self.race_interval, |race_index| {
+            fetch_sample(race_index, start_height, context)
+        });
         let transfer = async {
             let base = self.table.clone();
             tokio::select! {
@@ -117,10 +125,20 @@ impl Transfer {
             let end_height = self.progress.borrow().height.max(subscription.shown_height);
             extend_batch(batch, Some(end_height), subscription, context).await
         };
-        tokio::select! {
-            result = transfer => result.map(|()| self.table.clone()),
-            failure = race => Err(failure),
-        }
+        let failure = tokio::select! {
+            result = transfer => match result {
+                Ok(()) => return Ok(self.table.clone()),
+                Err(failure) => failure,
+            },
+            source = race => {
+                NodeFailure::new(FailureKind::Unavailable, format!("{source} delivers the table twice as fast"))
+            }
+            _ = wait_for_slowdown(&self.progress, 1, STALL_TIMEOUT) => {
+                NodeFailure::new(FailureKind::Unavailable, format!("no chunk arrived within {STALL_TIMEOUT:?}"))
+            }
+        };
+        self.interruption_count += u32::from(failure.kind != FailureKind::InvalidResponse);
+        Err(failure)
     }
 }
 
@@ -134,29 +152,46 @@ async fn wait_for_records(progress: &watch::Sender<Progress>, record_count: usiz
         .ok();
 }
 
-/// Returns once another source has delivered a sample before `progress` has grown by half as much.
-async fn wait_for_faster_source(
+/// Returns once `progress` has covered fewer than `record_count` records in `interval`, with its
+/// count at the start of that interval.
+async fn wait_for_slowdown(
+    progress: &watch::Sender<Progress>,
+    record_count: usize,
+    interval: Duration,
+) -> usize {
+    loop {
+        let start_count = progress.borrow().record_count;
+        if (timeout(interval, wait_for_records(progress, record_count)).await).is_err() {
+            return start_count;
+        }
+    }
+}
+
+/// Returns the first source whose sample arrives at twice the rate of `progress`. That rate includes
+/// the interval before the race, or a faulty source would be fast only during races.
+async fn wait_for_faster_source<F: Future<Output = Option<Source>>>(
     progress: &watch::Sender<Progress>,
     interval: &mut Backoff,
-    minimum_height: Height,
-    context: &Context,
-) -> NodeFailure {
+    fetch_sample: impl Fn(usize) -> F,
+) -> Source {
     loop {
-        while timeout(
-            interval.get_delay(),
-            wait_for_records(progress, RACE_RECORD_COUNT),
+        let start_count =
+            wait_for_slowdown(progress, RACE_RECORD_COUNT, interval.get_delay()).await;
+        let sample = fetch_sample(interval.get_failure_count() as usize);
+        let (slow_duration, started_at) = (interval.record_failure(), Instant::now());
+        let compute_max_race_duration = || {
+            let record_count = (progress.borrow().record_count - start_count).max(1);
+            (slow_duration + started_at.elapsed())
+                .mul_f64(RACE_RECORD_COUNT as f64 / 2.0 / record_count as f64)
+        };
+        if let Ok(Some(source)) = timeout(
+            compute_max_race_duration().min(interval.get_delay()),
+            sample,
         )
         .await
-        .is_ok()
-        {}
-        let race_index = interval.get_failure_count() as usize;
-        interval.record_failure();
-        tokio::select! {
-            Some(source) = fetch_sample(race_index, minimum_height, context) => {
-                let message = format!("{source} delivers the table twice as fast");
-                return NodeFailure::new(FailureKind::Unavailable, message);
-            }
-            _ = timeout(interval.get_delay(), wait_for_records(progress, RACE_RECORD_COUNT / 2)) => {}
+            && started_at.elapsed() < compute_max_race_duration()
+        {
+            return source;
         }
     }
 }
@@ -210,4 +245,23 @@ async fn extend_batch(
         batch.add_update(update, context)?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn leave_source_that_is_fast_only_during_races() {
+        let progress = &watch::Sender::<Progress>::default();
+        let fetch_sample = |race_index| async move {
+            assert!(race_index < 5, "the source has won {race_index} races");
+            progress.send_modify(|progress| progress.record_count += RACE_RECORD_COUNT);
+            tokio::task::yield_now().await;
+            Some(Source::Node(1))
+        };
+        let mut interval = Backoff::new(Duration::from_millis(200), Duration::MAX);
+        let source = wait_for_faster_source(progress, &mut interval, fetch_sample);
+        assert_eq!(source.await, Source::Node(1));
+    }
 }

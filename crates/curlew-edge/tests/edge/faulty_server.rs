@@ -31,6 +31,8 @@ pub enum Fault {
     ForgedSnapshot,
     /// Ends a snapshot after its first chunk.
     TruncatedSnapshot,
+    /// Fails each snapshot after its first chunk, as a busy server does for a slow reader.
+    EvictedSnapshot,
     /// Never ends the first chunk of a snapshot.
     EndlessSnapshotChunk,
     /// Adds a record that loses the join, and so leaves the root unchanged.
@@ -157,9 +159,10 @@ impl Views for FaultyServer {
                 self.chunk_budget.add_permits(1);
                 update.transfer_id = 1
             }
-            Fault::ForgedSnapshot | Fault::TruncatedSnapshot | Fault::EndlessSnapshotChunk => {
-                (update.transfer_id, update.transfer_count) = (1, 100)
-            }
+            Fault::ForgedSnapshot
+            | Fault::TruncatedSnapshot
+            | Fault::EvictedSnapshot
+            | Fault::EndlessSnapshotChunk => (update.transfer_id, update.transfer_count) = (1, 100),
             Fault::UnlimitedDelta
             | Fault::SlowTransfer(_)
             | Fault::CutOff(_)
@@ -224,7 +227,9 @@ impl Views for FaultyServer {
             is_chunk_end: !is_endless,
         };
         let parts = stream::repeat(Ok(part)).take(if is_endless { usize::MAX } else { 1 });
-        Ok(Response::new(parts.boxed()))
+        let eviction =
+            (self.fault == Fault::EvictedSnapshot).then(|| Err(Status::unavailable("evicted")));
+        Ok(Response::new(parts.chain(stream::iter(eviction)).boxed()))
     }
 
     async fn report_relays(&self, _: Request<ReportRelaysRequest>) -> Reply<ReportRelaysResponse> {

@@ -311,6 +311,14 @@ async fn finish_transfer_whose_chunks_exceed_call_timeout() {
     follow_to_view(&mut fixture.start_follower(None), &view).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn finish_transfer_although_each_snapshot_is_evicted() {
+    let mut fixture = Fixture::new();
+    let view = fixture.publish_view(&[], generate_routes(1, 0..20_000));
+    let _server = start_faulty_server(&fixture, &view, Fault::EvictedSnapshot);
+    follow_to_view(&mut fixture.start_follower(None), &view).await;
+}
+
 /// `read_view` ends at the first error.
 #[tokio::test(flavor = "multi_thread")]
 async fn report_no_error_while_interrupted_transfer_grows() {

@@ -50,7 +50,7 @@ impl Responder {
         self.0.sender.is_closed() || self.0.has_failed.load(Ordering::Relaxed)
     }
 
-    fn send_response(&self, response: SubmitStreamResponse) {
+    pub fn send_response(&self, response: SubmitStreamResponse) {
         let byte_count = response.encoded_len() + RESPONSE_OVERHEAD_BYTES;
         match self.0.caller.charge_response(byte_count) {
             Ok(charge) => _ = self.0.sender.send(Ok((response, charge))),
@@ -58,7 +58,7 @@ impl Responder {
         }
     }
 
-    fn fail_call(&self, status: Status) {
+    pub fn fail_call(&self, status: Status) {
         if !self.0.has_failed.swap(true, Ordering::Relaxed) {
             self.0.sender.send(Err(status)).ok();
         }

@@ -1,7 +1,7 @@
 //! The `Updates` service. Both of its calls feed the node's [`Ingress`].
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use axum::extract::State;
 use axum::http::{Request, Response};
@@ -13,11 +13,10 @@ use curlew_rpc::proto::{
     SubmitStreamResponse, TaggedBytes,
 };
 use curlew_rpc::transport::SmallBufferCodec;
-use curlew_server::{Caller, Charge, decode_messages, encode_messages};
-use curlew_types::{DELTA, MAX_REQUEST_BYTES};
-use futures::stream::FusedStream;
-use futures::{StreamExt, TryStreamExt};
-use tokio::sync::mpsc;
+use curlew_server::{Caller, decode_messages, encode_messages};
+use curlew_types::MAX_REQUEST_BYTES;
+use futures::TryStreamExt;
+use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 use tonic::body::Body;
 use tonic::server::Grpc;
@@ -27,12 +26,8 @@ use super::ingress::CurrentIngress;
 use super::request_queue::Submission;
 use super::responses::Responder;
 
-/// A stream whose client takes no response for this long is closed, which frees its proofs.
-const SEND_TIMEOUT: Duration = DELTA.saturating_mul(100);
 /// The largest request with its protobuf framing.
 const MAX_SUBMIT_BYTES: usize = MAX_REQUEST_BYTES + 64;
-
-type StreamItem = Result<(SubmitStreamResponse, Option<Charge>), Status>;
 
 /// The generated server is not used, because its idle streams keep their buffers.
 pub(super) fn add_updates_service(routes: Routes, ingress: CurrentIngress) -> Routes {
@@ -43,70 +38,44 @@ pub(super) fn add_updates_service(routes: Routes, ingress: CurrentIngress) -> Ro
     routes.into_axum_router().merge(service).into()
 }
 
-/// Yields when the node enters an epoch or starts to drain.
-fn watch_notices(ingress: CurrentIngress) -> impl FusedStream<Item = ()> {
-    let wait_for_change = |mut ingress: CurrentIngress| async {
-        ingress.changed().await.ok().map(|()| ((), ingress))
-    };
-    futures::stream::unfold(ingress, wait_for_change).fuse()
-}
-
-/// Runs until the client has ended its requests and has all answers, or has disconnected.
-async fn serve_stream(
-    ingress: &CurrentIngress,
-    caller: Arc<dyn Caller>,
+/// Submits each message at once, so that HTTP/2 holds none. Also queues a response whenever the node
+/// enters an epoch or starts to drain.
+async fn read_requests(
+    mut ingress: CurrentIngress,
     body: Body,
-    output: &mpsc::Sender<StreamItem>,
+    responder: &Responder,
 ) -> Result<(), Status> {
-    let connection = caller.get_connection_id();
-    let mut input = decode_messages(body, MAX_SUBMIT_BYTES);
-    let (responder, mut responses) = Responder::new(caller);
-    let (mut is_input_open, mut unanswered_count) = (true, 0);
-    let mut last_certificate = Bytes::new();
-    let mut notices = std::pin::pin!(watch_notices(ingress.clone()));
-    while is_input_open || unanswered_count > 0 {
-        let (mut response, charge) = tokio::select! {
-            biased;
-            Some(()) = notices.next() => (SubmitStreamResponse::default(), None),
-            Some(result) = responses.recv() => result.map(|(response, charge)| (response, Some(charge)))?,
-            message = input.try_next(), if is_input_open => {
-                let Some(SubmitStreamRequest { requests }) = message? else {
-                    is_input_open = false;
-                    continue;
-                };
-                if !(1..=MAX_MESSAGE_REQUEST_COUNT).contains(&requests.len()) {
-                    return Err(Status::invalid_argument(format!(
-                        "a message has {} requests, expected 1 to {MAX_MESSAGE_REQUEST_COUNT}",
-                        requests.len()
-                    )));
-                }
-                unanswered_count += requests.len();
-                let (responder, received_at) = (responder.clone(), Instant::now());
-                ingress.borrow().submit_requests(connection, Submission { requests, responder, received_at });
-                continue;
-            }
-        };
-        let refused_count: usize = response
-            .refusals
-            .iter()
-            .map(|refusal| refusal.tags.len())
-            .sum();
-        unanswered_count -= response.proofs.len() + refused_count;
-        if response.certificate == last_certificate {
-            response.certificate.clear();
-        } else if !response.certificate.is_empty() {
-            last_certificate = response.certificate.clone();
+    let (connection, current) = (responder.get_connection_id(), ingress.clone());
+    let mut messages = decode_messages(body, MAX_SUBMIT_BYTES);
+    let send_notices = async {
+        while ingress.changed().await.is_ok() {
+            responder.send_response(SubmitStreamResponse::default());
         }
-        ingress.borrow().describe_state(&mut response);
-        if output
-            .send_timeout(Ok((response, charge)), SEND_TIMEOUT)
-            .await
-            .is_err()
+        std::future::pending().await
+    };
+    let submit_messages = async {
+        while let Some(SubmitStreamRequest { requests }) = messages.try_next().await?
+            && !responder.is_closed()
         {
-            break;
+            if !(1..=MAX_MESSAGE_REQUEST_COUNT).contains(&requests.len()) {
+                return Err(Status::invalid_argument(format!(
+                    "a message has {} requests, expected 1 to {MAX_MESSAGE_REQUEST_COUNT}",
+                    requests.len()
+                )));
+            }
+            let submission = Submission {
+                requests,
+                responder: responder.clone(),
+                received_at: Instant::now(),
+            };
+            current.borrow().submit_requests(connection, submission);
         }
+        Ok(())
+    };
+    tokio::select! {
+        result = submit_messages => result,
+        result = send_notices => result,
     }
-    Ok(())
 }
 
 async fn submit_request(
@@ -153,21 +122,30 @@ async fn serve_unary_call(
     server.unary(service, call).await
 }
 
+/// The response ends once the client has ended its requests, and all of them have been answered.
 async fn start_stream(
     State(mut ingress): State<CurrentIngress>,
     Extension(caller): Extension<Arc<dyn Caller>>,
     body: axum::body::Body,
 ) -> Response<Body> {
-    let (output, mut receiver) = mpsc::channel(1);
-    let mut first = SubmitStreamResponse::default();
+    let (responder, mut responses) = Responder::new(caller);
+    responder.send_response(SubmitStreamResponse::default());
     ingress.mark_unchanged();
-    ingress.borrow().describe_state(&mut first);
-    output.try_send(Ok((first, None))).ok();
-    tokio::spawn(async move {
-        if let Err(status) = serve_stream(&ingress, caller, Body::new(body), &output).await {
-            output.send_timeout(Err(status), SEND_TIMEOUT).await.ok();
+    let (current, mut last_certificate) = (ingress.clone(), Bytes::new());
+    let reader = AbortOnDropHandle::new(tokio::spawn(async move {
+        if let Err(status) = read_requests(ingress, Body::new(body), &responder).await {
+            responder.fail_call(status);
         }
-    });
-    let items = futures::stream::poll_fn(move |context| receiver.poll_recv(context));
-    encode_messages(items.map_ok(|(response, _)| response))
+    }));
+    let responses = futures::stream::poll_fn(move |context| responses.poll_recv(context));
+    encode_messages(responses.map_ok(move |(mut response, _)| {
+        let _reader = &reader;
+        if response.certificate == last_certificate {
+            response.certificate.clear();
+        } else if !response.certificate.is_empty() {
+            last_certificate = response.certificate.clone();
+        }
+        current.borrow().describe_state(&mut response);
+        response
+    }))
 }

@@ -279,7 +279,7 @@ impl Executor {
         let is_administrative = path.starts_with(EPOCHS_PATH_PREFIX);
         let is_update = path.starts_with(UPDATES_PATH_PREFIX);
         let is_reflection = path.starts_with(REFLECTION_PATH_PREFIX);
-        let is_streaming = is_reflection || is_update && path != SUBMIT_PATH;
+        let is_update_stream = is_update && path != SUBMIT_PATH;
         let max_message_bytes = match path {
             ADD_CLUSTER_FILE_PATH => MAX_CLUSTER_FILE_BYTES,
             _ => MAX_MESSAGE_BYTES,
@@ -299,8 +299,8 @@ impl Executor {
                 return body;
             }
             let reader = MessageReader::new(body, max_message_bytes, request_charge);
-            if !is_streaming {
-                return reader.into_body();
+            if !is_reflection {
+                return reader.into_body(is_update_stream);
             }
             let (body, task) = reader.into_queued_body();
             state.acceptor.spawn_writer_task(task);

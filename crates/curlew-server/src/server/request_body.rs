@@ -44,13 +44,15 @@ impl MessageReader {
         }
     }
 
-    /// For a call whose handler reads the whole request at once.
-    pub fn into_body(self) -> Body {
-        build_body(stream::try_unfold(self, |mut reader| async {
-            Ok(reader
-                .read_message()
-                .await?
-                .map(|message| (message, reader)))
+    /// For a call whose handler never stops reading. With `is_stream`, a message is charged only until
+    /// the handler takes it.
+    pub fn into_body(self, is_stream: bool) -> Body {
+        build_body(stream::try_unfold(self, move |mut reader| async move {
+            let message = reader.read_message().await?;
+            if let Some(message) = message.as_ref().filter(|_| is_stream) {
+                drop(reader.charge.lock().split_amount(message.len()));
+            }
+            Ok(message.map(|message| (message, reader)))
         }))
     }
 

@@ -12,7 +12,7 @@ use curlew_scheduling::FairQueue;
 use curlew_types::NodeIndex;
 use parking_lot::{Condvar, Mutex};
 
-use crate::mesh::Class;
+use crate::message_class::{Class, MESSAGE_OVERHEAD_BYTES};
 
 /// Processing time that a peer accumulates while it uses less than its share. A burst within it
 /// is served before any backlogged peer.
@@ -20,9 +20,6 @@ const BURST_CREDIT: Duration = Duration::from_millis(20);
 
 /// How long a grant of the full receive window lasts.
 const GRANT_DURATION: Duration = Duration::from_secs(5);
-
-/// Memory charged for a message in addition to its length.
-pub(crate) const MESSAGE_OVERHEAD_BYTES: usize = 128;
 
 struct State {
     /// Bounded by its producers: in-flight submissions, running jobs and unsynced writes.

@@ -16,6 +16,7 @@ mod jobs;
 mod membership;
 mod memory;
 mod mesh;
+mod message_class;
 mod metrics;
 mod node;
 mod pending_replies;

@@ -4,7 +4,8 @@ use std::time::{Duration, Instant};
 
 use quinn_proto::{ConnectionStats, FrameStats};
 
-use super::quic_config::{ACK_ELICITING_THRESHOLD, MAX_ACK_DELAY};
+use super::congestion::MAX_ACK_DELAY;
+use super::quic_config::ACK_ELICITING_THRESHOLD;
 
 /// The acknowledgment delay of a path with a short round trip. No path has a shorter one.
 const MIN_ACK_DELAY: Duration = Duration::from_millis(25);

@@ -13,7 +13,12 @@ use parking_lot::{Mutex, MutexGuard};
 use quinn_proto::congestion::{Controller, ControllerFactory};
 use quinn_proto::{Connection, RttEstimator};
 
-use super::quic_config::{INITIAL_ROUND_TRIP, MAX_ACK_DELAY};
+/// Exceeds the interval of the protocol's periodic messages, which then carry the acknowledgments.
+/// QUIC lowers it to the round trip, down to 25 ms.
+pub(super) const MAX_ACK_DELAY: Duration = Duration::from_millis(60);
+
+/// QUIC's estimate until it has a sample.
+pub(super) const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(120);
 
 /// The size of a full datagram. The mesh does not discover the path MTU.
 pub(super) const DATAGRAM_BYTES: usize = 1200;
@@ -32,11 +37,15 @@ const QUEUE_DELAY: Duration = Duration::from_millis(30);
 const MIN_ROUND_TRIP_DRIFT: f64 = 0.01;
 
 /// Loss above the tolerated fraction accumulates, and signals congestion at this amount.
-const MAX_EXCESS_LOSS_BYTES: f64 = 8.0 * DATAGRAM_BYTES as f64;
+const MAX_EXCESS_LOSS_BYTES: f64 = 12.0 * DATAGRAM_BYTES as f64;
+
+/// The path's capacity is estimated from this many rounds. A small bucket also drops bursts below its
+/// rate, so a single round underestimates it.
+const DELIVERY_ROUND_COUNT: usize = 3;
 
 /// The nth round trip after a decrease adds n times this fraction of the window, without a queue and
 /// behind one. A policer gives no other warning before it drops the excess.
-const FAST_GROWTH_FRACTION: f64 = 0.04;
+const FAST_GROWTH_FRACTION: f64 = 0.03;
 const SLOW_GROWTH_FRACTION: f64 = 0.002;
 const MAX_FAST_GROWTH_FRACTION: f64 = 0.5;
 const MAX_SLOW_GROWTH_FRACTION: f64 = 0.25;
@@ -47,7 +56,8 @@ const REPEATED_SIGNAL_ROUND_COUNT: f64 = 4.0;
 /// After such a signal without a queue, the path counts as policed for this long.
 const POLICED_DURATION: Duration = Duration::from_secs(10);
 
-/// On a policed path the window grows only one step beyond what a round has delivered, or to this.
+/// On a policed path the window grows only to this multiple of what a round has delivered, or to the idle size.
+const POLICED_GROWTH_FACTOR: f64 = 1.3;
 const POLICED_IDLE_WINDOW_BYTES: f64 = 48.0 * DATAGRAM_BYTES as f64;
 
 /// Slow growth treats the window as this much larger, so that competing windows converge.
@@ -59,7 +69,7 @@ const LOSSY_DURATION: Duration = Duration::from_secs(30);
 struct LossPolicy {
     /// Lost bytes per acknowledged byte that do not count as congestion.
     tolerated_fraction: f64,
-    /// On congestion the window becomes this fraction of what the last round trip delivered.
+    /// On congestion the window becomes this fraction of what a recent round trip delivered.
     decrease_factor: f64,
     /// A first and a repeated signal leave at least these fractions of the window, since a short cut
     /// delivers nothing.
@@ -90,8 +100,8 @@ pub(super) struct CongestionState {
     min_round_trip: Duration,
     /// A round ends when a packet that was sent after its start is acknowledged.
     round_started_at: Instant,
-    /// Acknowledged in the previous round and in the current one.
-    delivered_bytes: [u64; 2],
+    /// Acknowledged in the current round and in those before it.
+    delivered_bytes: [u64; DELIVERY_ROUND_COUNT],
     excess_loss_bytes: f64,
     /// Losses among earlier packets have been responded to.
     decreased_at: Instant,
@@ -109,7 +119,7 @@ impl CongestionState {
             round_trip: Duration::ZERO,
             min_round_trip: Duration::MAX,
             round_started_at: now,
-            delivered_bytes: [0; 2],
+            delivered_bytes: [0; _],
             excess_loss_bytes: 0.0,
             decreased_at: now,
             acknowledged_at: now,
@@ -159,9 +169,10 @@ impl CongestionState {
             .clamp(sample.saturating_sub(MAX_ACK_DELAY), sample);
         self.min_round_trip = self.min_round_trip.min(self.round_trip);
         if sent_at >= self.round_started_at {
-            (self.round_started_at, self.delivered_bytes) = (now, [self.delivered_bytes[1], 0]);
+            self.delivered_bytes.rotate_right(1);
+            (self.round_started_at, self.delivered_bytes[0]) = (now, 0);
         }
-        self.delivered_bytes[1] += byte_count;
+        self.delivered_bytes[0] += byte_count;
         let tolerated_bytes = self.get_policy().tolerated_fraction * byte_count as f64;
         self.excess_loss_bytes = (self.excess_loss_bytes - tolerated_bytes).max(0.0);
     }
@@ -188,7 +199,7 @@ impl CongestionState {
             self.window_bytes * (1.0 + fraction).powf(round_count)
         };
         let max_window_bytes = if now < self.policed_until {
-            ((1.0 + MAX_FAST_GROWTH_FRACTION) * self.get_delivered_bytes())
+            (POLICED_GROWTH_FACTOR * self.get_delivered_bytes())
                 .max(POLICED_IDLE_WINDOW_BYTES.max(self.window_bytes))
         } else {
             MAX_WINDOW_BYTES
@@ -196,9 +207,9 @@ impl CongestionState {
         self.window_bytes = window_bytes.min(max_window_bytes).min(MAX_WINDOW_BYTES);
     }
 
-    /// Returns what one of the last two rounds has delivered, whichever is more.
+    /// Returns the most that one of the last rounds has delivered.
     fn get_delivered_bytes(&self) -> f64 {
-        self.delivered_bytes[0].max(self.delivered_bytes[1]) as f64
+        self.delivered_bytes.into_iter().fold(0, u64::max) as f64
     }
 
     fn record_loss(&mut self, now: Instant, sent_at: Instant, byte_count: u64) {

@@ -3,25 +3,10 @@
 use std::time::Instant;
 
 use bytes::Bytes;
-use quinn_proto::{Connection, ConnectionHandle, EndpointEvent, Transmit, VarInt};
+use quinn_proto::{EndpointEvent, Transmit, VarInt};
 
-use super::link::Link;
+use super::link::{Link, QuicConnection};
 use super::socket::Socket;
-
-/// A connection that is registered with the [`Endpoint`] until [`Endpoint::close_connection`].
-pub(super) struct QuicConnection {
-    pub handle: ConnectionHandle,
-    pub connection: Box<Connection>,
-}
-
-impl From<(ConnectionHandle, Connection)> for QuicConnection {
-    fn from((handle, connection): (ConnectionHandle, Connection)) -> Self {
-        Self {
-            handle,
-            connection: Box::new(connection),
-        }
-    }
-}
 
 pub(super) struct Endpoint {
     pub quic: quinn_proto::Endpoint,

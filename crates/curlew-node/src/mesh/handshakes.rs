@@ -8,7 +8,8 @@ use curlew_rpc::tls::SERVER_NAME;
 use curlew_types::NodeIndex;
 use quinn_proto::{ClientConfig, ConnectionEvent, ConnectionHandle, Event, Incoming};
 
-use super::endpoint::{Endpoint, QuicConnection};
+use super::endpoint::Endpoint;
+use super::link::QuicConnection;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 

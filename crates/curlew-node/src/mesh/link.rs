@@ -4,18 +4,18 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use prometheus_client::metrics::counter::Counter;
-use quinn_proto::{Connection, ConnectionError, Dir, Event, StreamEvent, StreamId, Transmit};
+use quinn_proto::{
+    Connection, ConnectionError, ConnectionHandle, Dir, Event, StreamEvent, StreamId, Transmit,
+};
 
-use super::Class;
 use super::acknowledgments::AckTracker;
-use super::congestion::{Congestion, CongestionState, DATAGRAM_BYTES};
-use super::endpoint::QuicConnection;
+use super::congestion::{Congestion, CongestionState, DATAGRAM_BYTES, MAX_ACK_DELAY};
 use super::link_epoch::LinkEpoch;
 use super::outbox::{Outbox, reset_stream};
 use super::probe::SessionId;
-use super::quic_config::MAX_ACK_DELAY;
 use super::reassembly::{Reassembly, StreamContent, Violation};
 use super::receive_credit::ReceiveCredit;
+use crate::message_class::Class;
 
 /// Once an acknowledgment is this much later than the round trip, every tick sends a ping. That
 /// overrides QUIC's exponential retransmission backoff.
@@ -52,6 +52,21 @@ pub(super) enum LinkError {
     Lost(#[from] ConnectionError),
     #[error(transparent)]
     Violation(#[from] Violation),
+}
+
+/// A connection that is registered with the endpoint until `Endpoint::close_connection`.
+pub(super) struct QuicConnection {
+    pub handle: ConnectionHandle,
+    pub connection: Box<Connection>,
+}
+
+impl From<(ConnectionHandle, Connection)> for QuicConnection {
+    fn from((handle, connection): (ConnectionHandle, Connection)) -> Self {
+        Self {
+            handle,
+            connection: Box::new(connection),
+        }
+    }
 }
 
 pub(super) struct Link {

@@ -7,8 +7,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 
-use super::Class;
-use crate::inbox::MESSAGE_OVERHEAD_BYTES;
+use crate::message_class::{Class, MESSAGE_OVERHEAD_BYTES};
 
 /// The ends enter an epoch at different times. The later one holds this much of the other's
 /// messages meanwhile, which covers heartbeats and an election.

@@ -42,44 +42,12 @@ use quinn_proto::ServerConfig;
 use self::quic_config::QuicConfig;
 use crate::Error;
 use crate::inbox::Inbox;
+use crate::message_class::Class;
 use crate::metrics::Metrics;
 use crate::threads::spawn_thread;
 
 /// Commands queued for the mesh thread before their sender blocks.
 const MAX_QUEUED_COMMAND_COUNT: usize = 1024;
-
-pub(crate) const CLASS_COUNT: usize = 3;
-
-/// Starts a stream that announces its sender's flow-control window, as a little-endian `u32`. QUIC
-/// does not expose the remaining credit, and the peer needs to reserve some for control messages.
-const WINDOW_TAG: u8 = CLASS_COUNT as u8;
-
-/// The wire form of a [`Priority`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Class {
-    Control = 0,
-    Stream = 1,
-    Bulk = 2,
-}
-
-impl Class {
-    /// All classes by index, highest priority first.
-    const ALL: [Self; CLASS_COUNT] = [Self::Control, Self::Stream, Self::Bulk];
-
-    pub fn get_index(self) -> usize {
-        self as usize
-    }
-}
-
-impl From<Priority> for Class {
-    fn from(priority: Priority) -> Self {
-        match priority {
-            Priority::Control => Self::Control,
-            Priority::Stream => Self::Stream,
-            Priority::Bulk => Self::Bulk,
-        }
-    }
-}
 
 pub(crate) struct MeshConfig<'a> {
     pub cluster: Arc<Cluster>,

@@ -8,8 +8,7 @@ use quinn_proto::{Connection, Dir, StreamId, VarInt, WriteError};
 
 use super::link_epoch::EpochTag;
 use super::quic_config::MAX_STREAM_COUNT;
-use super::{CLASS_COUNT, Class, WINDOW_TAG};
-use crate::inbox::MESSAGE_OVERHEAD_BYTES;
+use crate::message_class::{CLASS_COUNT, Class, MESSAGE_OVERHEAD_BYTES, WINDOW_TAG};
 
 /// Unacknowledged bytes of one class above which new messages are dropped. A broadcast payload is
 /// shared between peers.

@@ -10,17 +10,15 @@ use quinn_proto::{DatagramEvent, Dir, Endpoint, Transmit};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::CLASS_COUNT;
-use super::Class::{self, Bulk, Control, Stream};
-use super::endpoint::QuicConnection;
-use super::link::Link;
+use super::congestion::MAX_ACK_DELAY;
+use super::link::{Link, QuicConnection};
 use super::outbox::reset_stream;
-use super::quic_config::{
-    MAX_ACK_DELAY, PROPOSER_WINDOW_BYTES, QuicConfig, get_default_window_bytes,
-};
+use super::quic_config::{PROPOSER_WINDOW_BYTES, QuicConfig, get_default_window_bytes};
 use super::receive_budget::THROTTLED_WINDOW_BYTES;
 use super::tests::generate_nodes;
 use super::worker::TICK_INTERVAL;
+use crate::message_class::CLASS_COUNT;
+use crate::message_class::Class::{self, Bulk, Control, Stream};
 
 const ONE_WAY_DELAY_MS: u64 = 90;
 /// As in the testnet proxy, a datagram that would wait longer is dropped.

@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
+use curlew_scheduling::Backoff;
 use curlew_types::NodeIndex;
 
 use super::link::Link;
@@ -15,8 +16,7 @@ const LISTENER_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Time before a handshake is replaced by a new attempt. It doubles with each attempt, so that
 /// handshakes on an overloaded machine complete.
-const MIN_DIAL_INTERVAL: Duration = Duration::from_millis(600);
-const MAX_DIAL_INTERVAL: Duration = Duration::from_secs(5);
+const DIAL_BACKOFF: Backoff = Backoff::new(Duration::from_millis(600), Duration::from_secs(5));
 
 pub(super) struct Peer {
     pub address: SocketAddr,
@@ -31,7 +31,7 @@ pub(super) struct Peer {
     nonce: u64,
     next_probe_at: Instant,
     next_dial_at: Instant,
-    dial_interval: Duration,
+    dial_backoff: Backoff,
 }
 
 /// What to do after [`Peer::handle_probe`].
@@ -54,7 +54,7 @@ impl Peer {
             nonce: rand::random(),
             next_probe_at: now,
             next_dial_at: now,
-            dial_interval: MIN_DIAL_INTERVAL,
+            dial_backoff: DIAL_BACKOFF,
         }
     }
 
@@ -64,7 +64,7 @@ impl Peer {
 
     pub fn install_link(&mut self, link: Link) {
         self.link = Some(link);
-        self.dial_interval = MIN_DIAL_INTERVAL;
+        self.dial_backoff.reset();
         // Responses in flight describe the time before this connection.
         self.nonce = rand::random();
     }
@@ -95,8 +95,7 @@ impl Peer {
             if shares_session && let Some(link) = &mut self.link {
                 link.resume_traffic(now);
             } else if self.is_dialed && now >= self.next_dial_at {
-                self.next_dial_at = now + self.dial_interval;
-                self.dial_interval = MAX_DIAL_INTERVAL.min(self.dial_interval * 2);
+                self.next_dial_at = now + self.dial_backoff.record_failure();
                 outcome.should_dial = true;
             }
         }

@@ -1,7 +1,6 @@
 //! QUIC and TLS settings of the mesh.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use curlew_rpc::tls::{self, Credential, PeerVerifier};
 use curlew_types::{Cluster, NodeIndex, NodeKeys};
@@ -12,7 +11,7 @@ use quinn_proto::{
 };
 use rustls::pki_types::CertificateDer;
 
-use super::congestion::CongestionFactory;
+use super::congestion::{CongestionFactory, INITIAL_ROUND_TRIP, MAX_ACK_DELAY};
 use crate::Error;
 
 /// Names the version of the protocol between nodes. A peer with another version is refused.
@@ -36,13 +35,6 @@ pub(super) fn get_default_window_bytes(node_count: usize) -> u32 {
 
 /// Packets received in order before an acknowledgment is sent ahead of its timer.
 pub(super) const ACK_ELICITING_THRESHOLD: u32 = 32;
-
-/// Exceeds the interval of the protocol's periodic messages, which then carry the acknowledgments.
-/// QUIC lowers it to the round trip, down to 25 ms.
-pub(super) const MAX_ACK_DELAY: Duration = Duration::from_millis(60);
-
-/// QUIC's estimate until it has a sample.
-pub(super) const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(120);
 
 pub(super) struct QuicConfig {
     cluster: Arc<Cluster>,

@@ -10,7 +10,7 @@ use curlew_protocol::MAX_MESSAGE_BYTES;
 use quinn_proto::{Connection, ReadError, StreamId, VarInt};
 
 use super::link_epoch::EpochTag;
-use super::{Class, WINDOW_TAG};
+use crate::message_class::{Class, WINDOW_TAG};
 
 /// Memory charged for an out-of-order chunk, since QUIC tracks each gap.
 const GAP_OVERHEAD_BYTES: usize = 64;

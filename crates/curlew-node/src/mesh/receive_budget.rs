@@ -7,6 +7,7 @@
 
 use std::time::{Duration, Instant};
 
+use curlew_scheduling::Backoff;
 use curlew_types::NodeIndex;
 
 use super::quic_config::{PROPOSER_WINDOW_BYTES, RECEIVE_WINDOW_BYTES};
@@ -46,7 +47,8 @@ pub(super) fn get_busy_window_bytes(busy_peer_count: usize, default_window_bytes
 pub(super) struct ReceiveBudget {
     average_usage_bytes: f64,
     throttled_until: Option<Instant>,
-    throttle_duration: Duration,
+    /// The throttles since a pause of `MAX_THROTTLE_DURATION`, without the last.
+    earlier_throttle_count: u32,
     is_window_closed: bool,
     /// Since the last sample.
     read_bytes: usize,
@@ -79,15 +81,14 @@ impl ReceiveBudget {
     }
 
     pub fn throttle_peer(&mut self, now: Instant) {
-        self.throttle_duration = match self.throttled_until {
+        self.earlier_throttle_count = match self.throttled_until {
             // Credit from before the throttle causes further evictions.
             Some(time) if now < time => return,
-            Some(time) if now < time + MAX_THROTTLE_DURATION => {
-                MAX_THROTTLE_DURATION.min(self.throttle_duration * 2)
-            }
-            _ => MIN_THROTTLE_DURATION,
+            Some(time) if now < time + MAX_THROTTLE_DURATION => self.earlier_throttle_count + 1,
+            _ => 0,
         };
-        self.throttled_until = Some(now + self.throttle_duration);
+        let backoff = Backoff::new(MIN_THROTTLE_DURATION, MAX_THROTTLE_DURATION);
+        self.throttled_until = Some(now + backoff.get_delay_after(self.earlier_throttle_count));
     }
 
     /// Returns the flow-control window for a peer with `queued_bytes` of unprocessed messages.

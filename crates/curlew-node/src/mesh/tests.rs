@@ -9,7 +9,8 @@ use curlew_protocol::{Event, MAX_MESSAGE_BYTES};
 use curlew_types::genesis::{Spec, generate_cluster};
 use quinn_proto::{DatagramEvent, Dir};
 
-use super::endpoint::{Endpoint, QuicConnection};
+use super::endpoint::Endpoint;
+use super::link::QuicConnection;
 use super::quic_config::{QuicConfig, get_default_window_bytes};
 use super::receive_budget::{RESERVED_BYTES, SHARED_BYTES};
 use super::socket::{ReceiveBatch, Socket};

@@ -13,18 +13,19 @@ use quinn_proto::{ConnectionHandle, DatagramEvent};
 use quinn_udp::RecvMeta;
 
 use super::address::to_canonical;
-use super::endpoint::{Endpoint, QuicConnection};
+use super::endpoint::Endpoint;
 use super::handshakes::Handshakes;
-use super::link::{Link, LinkError};
+use super::link::{Link, LinkError, QuicConnection};
 use super::outbox::CONGESTED_BACKLOG_BYTES;
 use super::peer::Peer;
 use super::probe::Probe;
 use super::quic_config::{QuicConfig, RECEIVE_WINDOW_BYTES, get_default_window_bytes};
 use super::receive_budget::{RESERVED_BYTES, SHARED_BYTES, get_busy_window_bytes, select_eviction};
 use super::socket::{ReceiveBatch, Socket};
-use super::{Class, Command, MeshConfig, NextEpoch};
+use super::{Command, MeshConfig, NextEpoch};
 use crate::Error;
 use crate::inbox::Inbox;
+use crate::message_class::Class;
 use crate::metrics::Metrics;
 
 /// Interval of liveness checks and probes.

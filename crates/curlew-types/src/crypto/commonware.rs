@@ -4,33 +4,19 @@
 //! processors, `commonware-cryptography` saves the decompression of each key.
 //! All nodes must accept the same signatures, so the tests compare the three libraries.
 
-use std::sync::OnceLock;
-
 use commonware_codec::{Copying, DecodeExt};
 use commonware_cryptography::{BatchEntry, BatchVerifier, ed25519};
 use commonware_cryptography_curve25519::signing::VerifyingKey;
 use commonware_parallel::Sequential;
 
-use super::operator_batch::Item;
-use super::{Domain, PublicKey};
+use super::Domain;
+use super::operator_key::Item;
 
 /// With IFMA, a batch has a fixed cost of about five single verifications.
 const MIN_IFMA_BATCH_ITEM_COUNT: usize = 6;
 const MIN_PORTABLE_BATCH_ITEM_COUNT: usize = 2;
 /// The tag of [`Domain::OperatorRequest`], and the message.
 const SIGNED_BYTES: usize = 18 + 64;
-
-/// The point of one key, computed at its first use.
-#[derive(Default)]
-pub(super) struct DecompressedKey(OnceLock<Option<Box<ed25519::PublicKey>>>);
-
-impl DecompressedKey {
-    /// Returns `None` if `key` encodes no point. Each call must pass the same `key`.
-    fn get_or_decompress(&self, key: &PublicKey) -> Option<&ed25519::PublicKey> {
-        let decompress_key = || ed25519::PublicKey::decode(Copying(&key.0[..])).ok();
-        (self.0.get_or_init(|| decompress_key().map(Box::new))).as_deref()
-    }
-}
 
 struct DecodedItem<'a, K: BatchVerifier> {
     key: &'a K,
@@ -90,7 +76,13 @@ fn verify_with_ifma(items: &[Item<'_>]) -> bool {
 
 fn verify_with_decompressed_keys(items: &[Item<'_>]) -> bool {
     let items = items.iter().map(|item| {
-        let key = item.key.decompressed.get_or_decompress(&item.key.bytes)?;
+        let decompress_key =
+            || (ed25519::PublicKey::decode(Copying(&item.key.bytes.0[..])).ok()).map(Box::new);
+        let key = item
+            .key
+            .decompressed
+            .get_or_init(decompress_key)
+            .as_deref()?;
         Some(DecodedItem::new(key, item))
     });
     (items.collect::<Option<Vec<_>>>())
@@ -119,9 +111,10 @@ mod tests {
     use sha2::{Digest, Sha512};
 
     use super::*;
-    use crate::crypto::operator_batch::{OperatorPublicKey, verify_with_zebra};
+    use crate::crypto::operator_batch::verify_with_zebra;
+    use crate::crypto::operator_key::OperatorPublicKey;
     use crate::crypto::test_vectors::{GROUP_ORDER, iter_small_order_encodings};
-    use crate::crypto::{self, OperatorSignature};
+    use crate::crypto::{self, OperatorSignature, PublicKey};
 
     type Case = (PublicKey, OperatorSignature);
 

@@ -6,6 +6,7 @@ mod commonware;
 mod counts;
 pub(crate) mod ed25519;
 mod operator_batch;
+mod operator_key;
 mod signature_cache;
 #[cfg(test)]
 mod test_vectors;

@@ -3,35 +3,14 @@
 use std::sync::LazyLock;
 use std::thread;
 
-use super::{Domain, OperatorSignature, PublicKey, ed25519};
+use super::operator_key::Item;
+use super::{Domain, ed25519};
 
 /// A batch uses at most one thread per this many signatures, since smaller parts cost more in total.
 const MIN_THREAD_ITEM_COUNT: usize = 1024;
 
 static MAX_THREAD_COUNT: LazyLock<usize> =
     LazyLock::new(|| thread::available_parallelism().map_or(1, |count| count.get().min(4)));
-
-pub(super) struct OperatorPublicKey {
-    pub bytes: PublicKey,
-    #[cfg(all(feature = "commonware", target_arch = "x86_64"))]
-    pub decompressed: super::commonware::DecompressedKey,
-}
-
-impl OperatorPublicKey {
-    pub fn new(bytes: PublicKey) -> Self {
-        Self {
-            bytes,
-            #[cfg(all(feature = "commonware", target_arch = "x86_64"))]
-            decompressed: Default::default(),
-        }
-    }
-}
-
-#[derive(Clone, Copy)]
-pub(super) struct Item<'a> {
-    pub key: &'a OperatorPublicKey,
-    pub signed: &'a OperatorSignature,
-}
 
 /// Returns whether all `items` are valid. A large batch is split over threads.
 pub(super) fn verify_items(mut items: Vec<Item<'_>>) -> bool {
@@ -79,6 +58,8 @@ pub(super) fn verify_with_zebra(items: &[Item<'_>]) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::OperatorSignature;
+    use crate::crypto::operator_key::OperatorPublicKey;
 
     #[test]
     fn reject_invalid_signature_in_any_part_of_parallel_batch() {

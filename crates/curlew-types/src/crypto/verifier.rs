@@ -5,7 +5,8 @@ use blst::min_sig::{self, AggregatePublicKey};
 use foldhash::HashMap;
 
 use super::counts::count_ed25519_verifications;
-use super::operator_batch::{Item, OperatorPublicKey, verify_items};
+use super::operator_batch::verify_items;
+use super::operator_key::{Item, OperatorPublicKey};
 use super::signature_cache::{CacheKey, SignatureCache};
 use super::{
     BlsPublicKey, BlsSignature, Domain, OperatorSignature, PublicKey, Signature, Verifier, bls,

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use curlew_scheduling::TokenBucket;
 use curlew_table::Table;
-use curlew_types::{Author, NodeIndex, Request};
+use curlew_types::{Author, NodeIndex, Request, prefetch_requests};
 use foldhash::HashMap;
 
 use super::Batch;
@@ -113,6 +113,7 @@ impl Throttle {
         let Some(source) = source else {
             return self.other_rate.add_requests(requests.len());
         };
+        prefetch_requests(decided, requests.iter().map(|request| &**request));
         let busy_count = (requests
             .iter()
             .filter(|request| self.charge_operator(request, decided, now)))

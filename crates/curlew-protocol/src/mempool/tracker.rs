@@ -14,6 +14,8 @@ use crate::tuning::RETRY_TIMEOUT;
 
 /// Upper bound on the table lookups of one poll that find nothing.
 const MAX_FAILED_LOOKUP_COUNT: usize = 256;
+/// This many lookups overlap their cache misses.
+const PREFETCH_LOOKUP_COUNT: usize = 64;
 
 pub(super) struct Tracked<T> {
     pub request: Request,
@@ -175,14 +177,22 @@ impl<T: Default> RequestTracker<T> {
         now: Duration,
         is_dropped: impl Fn(&Tracked<T>) -> bool,
     ) -> Vec<Tracked<T>> {
-        let due = (self.lookups.iter().take_while(|(time, _)| now >= *time))
-            .filter_map(|(_, sequence)| self.entries.get(sequence))
-            .filter_map(|entry| (!entry.is_proposed()).then_some(&*entry.request));
-        prefetch_requests(chain.get_tip_table(), due.take(MAX_FAILED_LOOKUP_COUNT));
-        let (mut dropped, mut failure_count) = (Vec::new(), 0);
+        let (mut dropped, mut failure_count, mut prefetched_count) = (Vec::new(), 0, 0);
         while failure_count < MAX_FAILED_LOOKUP_COUNT
             && let Some((_, sequence)) = self.lookups.pop_front_if(|(time, _)| now >= *time)
         {
+            if prefetched_count == 0 {
+                let due = self.lookups.iter().take_while(|(time, _)| now >= *time);
+                let sequences = [&sequence]
+                    .into_iter()
+                    .chain(due.map(|(_, sequence)| sequence));
+                let requests = (sequences.take(PREFETCH_LOOKUP_COUNT))
+                    .filter_map(|sequence| self.entries.get(sequence))
+                    .filter_map(|entry| (!entry.is_proposed()).then_some(&*entry.request));
+                prefetch_requests(chain.get_tip_table(), requests);
+                prefetched_count = PREFETCH_LOOKUP_COUNT;
+            }
+            prefetched_count -= 1;
             let Some(entry) = self
                 .entries
                 .get_mut(&sequence)

@@ -110,6 +110,7 @@ The [manual](../README.md#manual) describes the present, and the status says wha
 | [048](048-mesh-wake-ups.md) | Packets and wake-ups per small message | In use |
 | [372](372-congestion-control.md) | Congestion control without slow start | Partly replaced by [1061](1061-the-mesh-against-quinn.md) |
 | [1061](1061-the-mesh-against-quinn.md) | The mesh against quinn's source | In use |
+| [1261](1261-a-policer-with-a-small-bucket.md) | A policer with a small bucket | In use |
 
 ## Storage
 
@@ -257,6 +258,7 @@ The [manual](../README.md#manual) describes the present, and the status says wha
 | [190](190-highest-rate.md) | 400,000 updates per second | In use |
 | [212](212-two-optimizations-removed.md) | Two optimizations removed | In use |
 | [1062](1062-the-ingress-without-a-batch-timer.md) | The ingress without a batch timer | In use |
+| [1260](1260-processor-time-of-a-node.md) | A node's processor time | In use |
 | [1160](1160-where-the-time-goes.md) | Where the time goes at full size | Measurement |
 | [1164](1164-peak-on-one-machine-with-lanes.md) | Peak on one machine is slower with lanes (open) | Measurement |
 

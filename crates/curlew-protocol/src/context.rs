@@ -1,18 +1,25 @@
 //! What every component needs while it handles an event: identity, time, term and the outbox.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_types::{
-    Cluster, Height, NodeIndex, NodeSet, Signer, TermCertificate, WireTermCertificate,
+    Cluster, Evidence, Height, NodeIndex, NodeSet, Signer, TermCertificate, WireTermCertificate,
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
 
 use crate::interface::{Counters, Now, ReplicaConfig};
-use crate::misbehavior::Penalties;
 use crate::outbox::{Effect, Outbox};
 use crate::tuning::DELTA;
+
+#[derive(Default)]
+pub(crate) struct Penalties {
+    /// The end of each peer's latest ban.
+    pub bans: BTreeMap<NodeIndex, Duration>,
+    pub evidence: BTreeMap<NodeIndex, Evidence>,
+}
 
 /// A term has two nodes that may propose: the primary in the even ranges of sequences, and the backup
 /// in the odd ones. The one that does not own the current range is the standby.

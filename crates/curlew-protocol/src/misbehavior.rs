@@ -2,7 +2,6 @@
 //!
 //! No amount of valid traffic is proof: fair queues and flow control limit that.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use curlew_types::{Evidence, NodeIndex};
@@ -49,13 +48,6 @@ pub(crate) fn check_format(is_well_formed: bool, cause: &'static str) -> Result<
     is_well_formed
         .then_some(())
         .ok_or(Misbehavior::Malformed(cause))
-}
-
-#[derive(Default)]
-pub(crate) struct Penalties {
-    /// The end of each peer's latest ban.
-    bans: BTreeMap<NodeIndex, Duration>,
-    pub evidence: BTreeMap<NodeIndex, Evidence>,
 }
 
 impl Context {

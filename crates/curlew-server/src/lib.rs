@@ -5,15 +5,18 @@ mod exposition;
 mod http_server;
 mod limits;
 mod log_queue;
+mod metrics;
 mod publisher;
+mod relay_reports;
 mod server;
 
 pub use exposition::{VERSION, build_metrics_response};
 pub use http_server::serve_http;
 pub use limits::{Charge, ConnectionLimits, raise_descriptor_limit};
 pub use log_queue::LogQueue;
+pub use metrics::ServerMetrics;
 pub use publisher::{ViewPublisher, build_initial_adoption};
 pub use server::{
-    Caller, ConnectionId, GrpcServer, SERVER_NICE_INCREMENT, ServerMetrics, ServerOptions,
-    add_health_service, decode_messages, encode_messages, lower_thread_priority,
+    Caller, ConnectionId, GrpcServer, SERVER_NICE_INCREMENT, ServerOptions, add_health_service,
+    decode_messages, encode_messages, lower_thread_priority,
 };

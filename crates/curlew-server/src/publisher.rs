@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 use crate::ServerMetrics;
-use crate::server::RelayReports;
+use crate::relay_reports::RelayReports;
 
 /// Most adoptions that wait for the reader threads. Later ones are dropped, which costs each
 /// subscriber a transfer.

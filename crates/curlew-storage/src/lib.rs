@@ -9,7 +9,6 @@ pub mod files;
 pub mod height_file;
 mod segment;
 mod segment_log;
-pub mod value_file;
 pub mod view_store;
 
 pub use disk::{Disk, DiskFile, FileDisk, get_temporary_name};

@@ -13,9 +13,7 @@ mod flow_control_tests;
 mod handshake;
 mod health;
 mod message_stream;
-mod metrics;
 mod pacer;
-mod relays;
 mod request_body;
 mod response_body;
 mod service;
@@ -46,11 +44,9 @@ use self::feed::Feed;
 use self::handshake::Handshaker;
 pub use self::health::add_health_service;
 pub use self::message_stream::{decode_messages, encode_messages};
-pub use self::metrics::ServerMetrics;
-pub(crate) use self::relays::RelayReports;
 use self::service::ViewServer;
-use crate::ViewPublisher;
 use crate::limits::{ConnectionLimits, Listener, MAX_GRPC_CONNECTION_COUNT};
+use crate::{ServerMetrics, ViewPublisher};
 
 /// Of the threads that serve clients. They must not take the cores from those that commit or apply
 /// views, or each delay would bring retries that lengthen it.

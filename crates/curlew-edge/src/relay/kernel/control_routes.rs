@@ -20,7 +20,7 @@ const MAX_FORMER_GATEWAY_COUNT: usize = 16;
 
 /// The present and former IPv6 gateways, newest first. Linux refuses a route through a covered one, so
 /// the host could not restore its route after a link restart or a reboot.
-#[derive(Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Ipv6Gateways(Vec<IpAddr>);
 
 impl StoredValue for Ipv6Gateways {

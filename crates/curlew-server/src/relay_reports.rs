@@ -8,7 +8,7 @@ use curlew_rpc::proto::{ListRelaysResponse, ReportRelaysRequest, report_relays_r
 use parking_lot::Mutex;
 use tonic::Status;
 
-use super::ServerMetrics;
+use crate::ServerMetrics;
 use crate::limits::Peer;
 
 /// Interval at which reports expire and their metrics are computed.

@@ -29,12 +29,12 @@ The old design is the parent of the commit that adds this entry. I ran its 30 te
 | A forwarding database, a bridge's port, IPsec | Cut off | Refused; works with `--control-prefix`. WireGuard takes the same branch, but this kernel lacks it. |
 | A bridge with a tunnel port that leads to no source | Works | Refused until the option is given |
 | A covered IPv6 gateway after a link restart; of a standby route | The host cannot add its route | Works |
-| The host deletes its route to the sources | The pin keeps the deleted path, also across a reboot | A certified path, which outlasts a wrong route and a restart, but not a reboot |
+| The host deletes its route to the sources | The pin keeps the deleted path, also across a reboot | A certified path, which outlasts a wrong route and a reboot |
 | A gateway on the router's host | Exports covering routes by itself | Refused without `--control-prefix`, and withholds them without `--node-route` |
 | An export is the gateway's only path to the nodes | Works, until that route is wrong | Withheld |
 | A recursive next hop; a displaced default route; the three regressions of [972](972-regressions-of-withheld-exports.md) | Open | Pass, or their code is gone |
 
 The displaced default route returns if `--node-route` names a route that the router can lose. The manual says so. The product lost 1,217 lines.
 
-**Kept:** the certified path for a source that the host does not reach. It is not part of the rule, but promise E5 states it. It takes 143 lines and no file.
+**Kept:** the certified path for a source that the host does not reach. It is not part of the rule, but promise E5 states it. It first had no file, so a reboot beside a wrong route lost the path; a second reading objected, and its gateway is now stored.
 **Wrong guess:** that connected subnets could be control prefixes as a whole. That is simpler than following gateways, but a host in a flat 10.0.0.0/8 would lose every certified route in it.

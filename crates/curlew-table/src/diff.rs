@@ -2,23 +2,27 @@
 
 use crate::encoding::EncodedRecord;
 use crate::node::Node;
+use crate::{Delta, Table};
+
+impl Delta {
+    /// Returns the records that `table` does not dominate. That equals `table.join_delta(self).diff(table)`,
+    /// but reads only the nodes that the join reads, and none of their siblings.
+    pub fn remove_dominated(&self, table: &Table) -> Delta {
+        Delta::from_sorted(self.iter_encoded().filter(|record| {
+            let older = table.get_root_node().find_record(&record.to_key());
+            older.is_none_or(|older| older.get_value() < record.get_value())
+        }))
+    }
+}
 
 /// Returns, in key order, the records of `newer` that `older` does not dominate.
 pub(crate) fn iter_undominated<'a>(
     newer: &'a Node,
     older: &'a Node,
 ) -> impl Iterator<Item = EncodedRecord<'a>> {
-    iter_replacements(newer, older).map(|(record, _)| record)
-}
-
-/// Like [`iter_undominated`], with the record that `older` has for each key.
-pub(crate) fn iter_replacements<'a>(
-    newer: &'a Node,
-    older: &'a Node,
-) -> impl Iterator<Item = (EncodedRecord<'a>, Option<EncodedRecord<'a>>)> {
     iter_differing_leaves(newer, older).flat_map(|(leaf, older)| {
         let mut older_records = older.iter_leaf_records().peekable();
-        leaf.iter_leaf_records().filter_map(move |record| {
+        leaf.iter_leaf_records().filter(move |&record| {
             let older_record = if older.block.is_branch() {
                 older.find_record(&record.to_key())
             } else {
@@ -28,8 +32,7 @@ pub(crate) fn iter_replacements<'a>(
                 {}
                 older_records.next_if(|older| older.get_key() == record.get_key())
             };
-            let is_newer = older_record.is_none_or(|older| older.get_value() < record.get_value());
-            is_newer.then_some((record, older_record))
+            older_record.is_none_or(|older| older.get_value() < record.get_value())
         })
     })
 }

@@ -3,7 +3,7 @@
 use std::{fmt, net::IpAddr, ops::RangeInclusive, sync::Arc};
 
 use crate::delta::{encode_records, sort_records};
-use crate::diff::{iter_replacements, iter_undominated};
+use crate::diff::iter_undominated;
 use crate::encoding::EncodedRecord;
 use crate::join::{MAX_PASS_RECORD_COUNT, join_sorted, join_with_pool};
 use crate::key::{DIGIT_BITS, IPV4_KIND, IPV6_KIND, Key, is_entry_kind};
@@ -191,15 +191,6 @@ impl Table {
             self.get_root_node(),
             older.get_root_node(),
         ))
-    }
-
-    /// Yields the records of [`Self::diff`], each with the one that it replaces, without a lookup.
-    pub fn iter_replacements<'a>(
-        &'a self,
-        older: &'a Table,
-    ) -> impl Iterator<Item = (Record, Option<Record>)> {
-        iter_replacements(self.get_root_node(), older.get_root_node())
-            .map(|(record, older)| (record.decode(), older.map(EncodedRecord::decode)))
     }
 
     /// Returns [`Self::diff`] in parts of at most `max_record_count` records, each built on demand.

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use curlew_rpc::proto::MAX_DELTA_RECORD_COUNT;
-use curlew_table::{Delta, Table};
+use curlew_table::Delta;
 use curlew_types::{Adoption, Certificate, Change, Height, View};
 
 use super::Context;
@@ -160,9 +160,12 @@ impl Replica for TableReplica {
         }
         let base = base.filter(|_| !is_transfer);
         let compute_table = move || {
-            let mut joined = join_deltas(table.clone(), &batch.deltas)?;
+            let delta = merge_deltas(&batch.deltas)?;
+            let mut joined = table.join_delta(&delta);
             // A matching root says nothing about records that lost the join, so they are not passed on.
-            let delta = base.map(|_| joined.diff(&table)).unwrap_or_default();
+            let delta = base
+                .map(|_| delta.remove_dominated(&table))
+                .unwrap_or_default();
             if needs_collection {
                 joined = joined.remove_tombstones(minimum_request_epoch);
             }
@@ -196,7 +199,7 @@ impl Replica for TableReplica {
 }
 
 /// One join of the merged deltas copies and hashes each changed node only once.
-fn join_deltas(table: Table, encoded_deltas: &[Vec<u8>]) -> curlew_table::Result<Table> {
+fn merge_deltas(encoded_deltas: &[Vec<u8>]) -> curlew_table::Result<Delta> {
     let (mut remaining_bytes, mut deltas) = (MAX_DECODED_BATCH_BYTES, VecDeque::new());
     for bytes in encoded_deltas {
         let max_bytes = remaining_bytes.min(MAX_DECODED_DELTA_BYTES);
@@ -207,8 +210,8 @@ fn join_deltas(table: Table, encoded_deltas: &[Vec<u8>]) -> curlew_table::Result
     while let Some(first) = deltas.pop_front() {
         match deltas.pop_front() {
             Some(second) => deltas.push_back(first.merge(&second)),
-            None => return Ok(table.join_delta(&first)),
+            None => return Ok(first),
         }
     }
-    Ok(table)
+    Ok(Delta::default())
 }

@@ -54,6 +54,9 @@ impl Inbox {
             if self.is_forwarding.load(Ordering::Relaxed) {
                 state.publisher.forward(adoption.clone());
             }
+            if state.kernel_mirror.get().is_some() {
+                state.kernel_history.lock().push(&adoption);
+            }
             self.adoption.send_replace(Some(adoption));
         }
     }

@@ -25,7 +25,7 @@ use curlew_client::follower::{Follower, FollowerConfig, FollowerStatus, Freshnes
 use curlew_server::{ViewPublisher, serve_http};
 use curlew_storage::view_store::ViewStore;
 use curlew_table::Prefix;
-use curlew_types::{Certificate, ReaderProfile, SelectedTable, View};
+use curlew_types::{Certificate, ReaderProfile, SelectedTable, View, ViewHistory};
 use parking_lot::{Mutex, RwLock};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
@@ -45,6 +45,10 @@ pub use self::resolver::Resolution;
 use self::resolver::{HostMonitor, KernelWriter, Resolver};
 use self::state_file::{StateFile, StoredValue};
 use crate::{Error, Result};
+
+/// A synchronizer that is further behind than this compares the tables instead.
+const KERNEL_HISTORY_AGE: Duration = Duration::from_secs(5);
+const KERNEL_HISTORY_BYTES: usize = 32 << 20;
 
 #[derive(Clone)]
 pub struct RelayConfig {
@@ -79,12 +83,7 @@ impl RelayConfig {
     /// A relay with no listener, probe or kernel table.
     pub fn new(connector: Connector, data_directory: impl Into<PathBuf>) -> Self {
         Self {
-            region: (connector
-                .get_cluster()
-                .get_file()
-                .regions
-                .get(connector.get_region()))
-            .cloned(),
+            region: connector.get_reader_region().map(String::from),
             follower: FollowerConfig::new(connector),
             name: report::read_host_name(),
             labels: BTreeMap::new(),
@@ -109,6 +108,8 @@ struct State {
     health: Health,
     resolver: watch::Sender<Resolver>,
     kernel_status: Mutex<KernelStatus>,
+    /// The follower's newest changes. Empty without a kernel table.
+    kernel_history: Mutex<ViewHistory>,
     /// Set if the relay has a kernel table.
     kernel_mirror: OnceLock<Arc<RwLock<KernelMirror>>>,
     /// The error of each kind of file whose last write failed.
@@ -232,10 +233,10 @@ impl Relay {
             Ok::<_, Error>((
                 store,
                 StateFile::load(directory)?,
-                StateFile::load(directory)?,
+                (StateFile::load(directory)?, StateFile::load(directory)?),
             ))
         };
-        let (store, reports, gateway_file) = spawn_blocking(open_files)
+        let (store, reports, gateway_files) = spawn_blocking(open_files)
             .await
             .map_err(io::Error::from)??;
 
@@ -254,6 +255,7 @@ impl Relay {
             health: Health::new(reports.clone(), &config.probes, resolver.clone()),
             resolver,
             kernel_status: Mutex::default(),
+            kernel_history: Mutex::new(ViewHistory::new(KERNEL_HISTORY_AGE, KERNEL_HISTORY_BYTES)),
             kernel_mirror: OnceLock::new(),
             storage_errors: Mutex::default(),
             follower_status: follower.watch_status(),
@@ -282,7 +284,7 @@ impl Relay {
                 &config.follower,
                 &config.probes,
                 &config.control_prefixes,
-                gateway_file,
+                gateway_files,
             )
             .await?;
         } else if let Err(error) = relay.start_host_monitor(None).await {

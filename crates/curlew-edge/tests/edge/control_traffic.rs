@@ -707,3 +707,27 @@ async fn follow_address_of_upstream_relay_across_restarts() {
     wait_for_kernel("198.51.100.8", "10.0.0.1").await;
     wait_for_kernel("198.51.100.7", "discard").await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+async fn restore_fallback_path_after_reboot_with_wrong_route() {
+    if !enter_namespace() {
+        return;
+    }
+    let mut router = Router::new();
+    router.add_remote_nodes();
+    router.publish_routes(&["198.51.100.0/24 10.0.0.2"]);
+    let relay = router.start_relay().await;
+    wait_for_kernel("198.51.100.3", "10.0.0.2").await;
+    run_ip("route delete default");
+    wait_for_kernel("198.51.100.1", "10.0.0.2").await;
+    router.publish_routes(&["198.51.100.0/24 discard"]);
+    wait_for_kernel("198.51.100.3", "discard").await;
+    relay.stop().await;
+
+    // The link appears after the relay has started, with another index and no default route.
+    run_commands(&["link delete v0", "route flush proto 203"]);
+    let _relay = start_with_discarded_nodes(&mut router).await;
+    crate::namespace::set_up_link();
+    wait_for_kernel("198.51.100.1", "10.0.0.2").await;
+}

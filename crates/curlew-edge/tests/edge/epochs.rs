@@ -184,7 +184,7 @@ async fn store_no_tombstone_that_only_the_change_across_a_collection_holds() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn follow_upstream_relay_through_epoch_change_without_transfer() {
+async fn follow_upstream_relay_through_epoch_change_and_collection_without_transfer() {
     let ((mut fixture, server), directory) = (start_cluster(), tempdir().unwrap());
     let mut config = fixture.build_relay_config(&directory);
     config.grpc_listen = Some(([127, 0, 0, 1], 0).into());
@@ -199,6 +199,16 @@ async fn follow_upstream_relay_through_epoch_change_without_transfer() {
     fixture.change_epoch().await;
     let view = fixture.publish_view(&[&server], generate_routes(3, 0..10));
     wait_for_install(&upstream, &view).await;
+    // The next epoch collects a tombstone that the follower has not seen.
+    let view = fixture.publish_view(&[&server], parse_routes(4, &["10.0.0.1/32"]));
+    wait_for_install(&upstream, &view).await;
+    let file = fixture.sign_next_file(|file| file.minimum_request_epoch = file.epoch);
+    fixture.table = fixture.table.remove_tombstones(file.epoch);
+    fixture.connector.get_chain().add_file(file).await.unwrap();
+    fixture.connector = fixture.connector.to_newest_epoch();
+    let view = fixture.publish_view(&[&server], Delta::default());
+    wait_for_install(&upstream, &view).await;
+    assert_eq!(view.get_table().get_entry_count(), 9);
     drop(server);
 
     let mut config = FollowerConfig::new(fixture.connector.clone());

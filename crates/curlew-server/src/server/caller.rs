@@ -55,6 +55,7 @@ impl Caller for RemoteCaller {
 
     fn spawn_bulk_work(&self, compute: Box<dyn FnOnce() + Send>) {
         let (feed, peer) = (Arc::clone(&self.feed), Arc::clone(&self.peer));
-        (self.reader_runtime).spawn(async move { feed.run_bulk_work(&peer, compute).await });
+        (self.reader_runtime)
+            .spawn(async move { feed.bulk_threads.run_work(&peer, compute).await });
     }
 }

@@ -11,13 +11,14 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until, timeout};
 use tonic::Status;
 
+use super::bulk_threads::{BulkThreads, run_blocking};
 use super::delta_log::{DeltaLog, IDLE_TIMEOUT, NextDelta};
 use super::pacer::{Pacer, WakeDelays};
 use super::shared_delta::SharedDelta;
 use super::snapshots::Snapshots;
 use super::transfers::Transfers;
-use super::{BULK_THREAD_COUNT, ServerMetrics, ServerOptions};
-use crate::limits::{Budget, FairQueue, Peer};
+use super::{ServerMetrics, ServerOptions};
+use crate::limits::{Budget, Peer};
 use crate::publisher::{QueuedAdoption, ViewPublisher, build_initial_adoption};
 
 /// How long a read waits for its `minimum_height`.
@@ -57,7 +58,7 @@ pub(super) struct Feed {
     release: watch::Sender<Option<Release>>,
     /// Held while `newest` changes, so that its pending changes lead to that view.
     deltas: Mutex<DeltaLog>,
-    bulk_threads: FairQueue,
+    pub bulk_threads: Arc<BulkThreads>,
 }
 
 impl Feed {
@@ -79,7 +80,7 @@ impl Feed {
             readable: watch::Sender::new(None),
             release: watch::Sender::new(None),
             deltas: Mutex::new(DeltaLog::new(std::time::Instant::now())),
-            bulk_threads: FairQueue::new(BULK_THREAD_COUNT),
+            bulk_threads: Arc::new(BulkThreads::new()),
         });
         let mut queue = publisher.open_queue();
         feed.drain_queue(&mut queue);
@@ -219,20 +220,6 @@ impl Feed {
         self.read_view(&self.readable)
     }
 
-    /// Runs `compute` on a blocking thread, in turn with all other chunks, large proofs and merges.
-    pub async fn run_bulk_work<T: Send + 'static>(
-        &self,
-        peer: &Peer,
-        compute: impl FnOnce() -> T + Send + 'static,
-    ) -> Result<T, Status> {
-        let permit = self.bulk_threads.acquire_permit(peer).await;
-        run_blocking(move || {
-            let _permit = permit;
-            compute()
-        })
-        .await
-    }
-
     /// Returns an encoded delta from the table at `base` to a later one, or `None` if the changes
     /// since `base` are not retained.
     pub async fn get_delta(
@@ -279,7 +266,7 @@ impl Feed {
         self.metrics.merged_deltas.inc();
         let start = std::time::Instant::now();
         let merge = move || Arc::new(SharedDelta::merge_deltas(&steps));
-        let result = self.run_bulk_work(&peer, merge).await;
+        let result = self.bulk_threads.run_work(&peer, merge).await;
         (self.deltas.lock()).finish_merge(result.clone().ok(), start, std::time::Instant::now());
         result
     }
@@ -301,12 +288,4 @@ impl Feed {
             (snapshot.height, snapshot.certificate.clone())
         })
     }
-}
-
-async fn run_blocking<T: Send + 'static>(
-    compute: impl FnOnce() -> T + Send + 'static,
-) -> Result<T, Status> {
-    tokio::task::spawn_blocking(compute)
-        .await
-        .map_err(|error| Status::internal(error.to_string()))
 }

@@ -4,6 +4,7 @@
 
 mod access;
 mod batched_stream;
+mod bulk_threads;
 mod caller;
 mod connection;
 mod delta_log;
@@ -38,6 +39,7 @@ use tokio_util::sync::CancellationToken;
 use tonic::service::Routes;
 
 use self::access::{AccessControl, AccessPolicy};
+use self::bulk_threads::BULK_THREAD_COUNT;
 pub use self::caller::{Caller, ConnectionId};
 use self::connection::{Acceptor, Budgets};
 use self::feed::Feed;
@@ -51,8 +53,6 @@ use crate::{ServerMetrics, ViewPublisher};
 /// Of the threads that serve clients. They must not take the cores from those that commit or apply
 /// views, or each delay would bring retries that lengthen it.
 pub const SERVER_NICE_INCREMENT: i32 = 5;
-/// Threads that build chunks, large proofs and merged deltas.
-const BULK_THREAD_COUNT: usize = 2;
 /// A reflection request holds a host name and a symbol.
 const MAX_REFLECTION_REQUEST_BYTES: usize = 4 << 10;
 

@@ -27,7 +27,6 @@ use tower::Service;
 
 use super::feed::{Feed, ServedView};
 use super::message_stream::send_frames;
-use super::snapshots::Snapshots;
 use super::subscriber::Subscriber;
 use crate::limits::Peer;
 
@@ -166,7 +165,7 @@ impl Views for ViewService {
         if is_small {
             Ok(build_response())
         } else {
-            self.feed.run_bulk_work(&peer, build_response).await
+            self.feed.bulk_threads.run_work(&peer, build_response).await
         }
     }
 
@@ -234,7 +233,10 @@ impl Views for ViewService {
                 chunk: chunk.into(),
             }))
         };
-        self.feed.run_bulk_work(&peer, build_response).await?
+        self.feed
+            .bulk_threads
+            .run_work(&peer, build_response)
+            .await?
     }
 
     async fn get_snapshot(
@@ -242,7 +244,10 @@ impl Views for ViewService {
         request: Request<GetSnapshotRequest>,
     ) -> Reply<Self::GetSnapshotStream> {
         let height = (self.feed.transfers).get_start_height(request.get_ref().transfer_id)?;
-        let reader = Snapshots::open_reader(&self.feed, height)?;
+        let feed = &self.feed;
+        let get_view = || (feed.get_view()).map(|served| (served.view, served.certificate));
+        let reader =
+            (feed.snapshots).open_reader(height, get_view, &feed.bulk_threads, &feed.metrics)?;
         let sent_bytes = self.feed.metrics.sent_chunk_bytes.clone();
         let parts = stream::try_unfold(reader, |mut reader| async {
             Ok(reader.read_part().await?.map(|part| (part, reader)))
@@ -275,7 +280,12 @@ impl Views for ViewService {
         let add_reports = move || reports.add_reports(&reporter, &request);
         match is_small {
             true => add_reports()?,
-            false => self.feed.run_bulk_work(&peer, add_reports).await??,
+            false => {
+                self.feed
+                    .bulk_threads
+                    .run_work(&peer, add_reports)
+                    .await??
+            }
         }
         Ok(Response::new(ReportRelaysResponse {}))
     }
@@ -284,7 +294,7 @@ impl Views for ViewService {
         let (peer, request) = split_request(request)?;
         let reports = self.feed.publisher.get_relay_reports().clone();
         let list_reports = move || Response::new(reports.list_reports(request.after_sequence));
-        self.feed.run_bulk_work(&peer, list_reports).await
+        self.feed.bulk_threads.run_work(&peer, list_reports).await
     }
 
     async fn forget_relay(

@@ -10,13 +10,14 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use curlew_rpc::proto::SnapshotPart;
 use curlew_table::{KeyRange, Table};
-use curlew_types::{Height, encode_borsh};
+use curlew_types::{Height, View, encode_borsh};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 use tonic::Status;
 
-use super::feed::{Feed, ServedView};
+use super::bulk_threads::BulkThreads;
+use crate::ServerMetrics;
 use crate::limits::Peer;
 
 /// A later transfer starts at a snapshot of at most this age, and gets the deltas since.
@@ -51,15 +52,22 @@ impl Snapshots {
         newest.filter(|snapshot| snapshot.created_at.elapsed() <= MAX_SHARED_AGE)
     }
 
-    /// Returns a reader of a snapshot at or above `minimum_height`.
-    pub fn open_reader(feed: &Arc<Feed>, minimum_height: Height) -> Result<SnapshotReader, Status> {
-        let mut snapshots = feed.snapshots.0.lock();
+    /// Returns a reader of a snapshot at or above `minimum_height`. A new one is of the result of
+    /// `get_view`, which also has the encoded certificate.
+    pub fn open_reader(
+        &self,
+        minimum_height: Height,
+        get_view: impl FnOnce() -> Result<(View, Bytes), Status>,
+        threads: &Arc<BulkThreads>,
+        metrics: &ServerMetrics,
+    ) -> Result<SnapshotReader, Status> {
+        let mut snapshots = self.0.lock();
         snapshots.retain(|snapshot| snapshot.strong_count() > 0);
         let newest = snapshots.back().and_then(Weak::upgrade);
         if let Some(snapshot) = newest.filter(|snapshot| snapshot.height >= minimum_height) {
             return Ok(SnapshotReader::new(snapshot));
         }
-        let ServedView { view, certificate } = feed.get_view()?;
+        let (view, certificate) = get_view()?;
         let snapshot = Arc::new(Snapshot {
             height: view.get_height(),
             certificate,
@@ -72,9 +80,13 @@ impl Snapshots {
         {
             oldest.evict_chunks();
         }
-        feed.metrics.snapshots.inc();
+        metrics.snapshots.inc();
         let table = view.get_table().clone();
-        tokio::spawn(encode_table(feed.clone(), table, Arc::downgrade(&snapshot)));
+        tokio::spawn(encode_table(
+            threads.clone(),
+            table,
+            Arc::downgrade(&snapshot),
+        ));
         Ok(SnapshotReader::new(snapshot))
     }
 }
@@ -88,7 +100,7 @@ impl Snapshot {
     }
 }
 
-async fn encode_table(feed: Arc<Feed>, table: Table, snapshot: Weak<Snapshot>) {
+async fn encode_table(threads: Arc<BulkThreads>, table: Table, snapshot: Weak<Snapshot>) {
     // The work takes turns as a client of its own, so no reader's other calls can delay it.
     let peer = Peer::new(0, Ipv6Addr::UNSPECIFIED.into(), &CancellationToken::new());
     let mut remainder = Some(KeyRange::FULL);
@@ -99,7 +111,7 @@ async fn encode_table(feed: Arc<Feed>, table: Table, snapshot: Weak<Snapshot>) {
             let chunk = table.build_chunk(&query);
             (encode_borsh(&chunk), chunk.get_remainder(&query))
         };
-        let result = feed.run_bulk_work(&peer, encode_chunk).await;
+        let result = threads.run_work(&peer, encode_chunk).await;
         let Some(snapshot) = snapshot.upgrade() else {
             return;
         };

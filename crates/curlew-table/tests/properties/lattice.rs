@@ -115,6 +115,13 @@ proptest! {
     }
 
     #[test]
+    fn removing_dominated_records_equals_difference_of_join(records in vec(build_records_strategy(), 2)) {
+        let table = Table::from_iter(records[0].clone());
+        let delta = Delta::from_iter(records[1].iter().chain(records[0].iter().step_by(2)).cloned());
+        prop_assert_eq!(delta.remove_dominated(&table), table.join_delta(&delta).diff(&table));
+    }
+
+    #[test]
     fn removing_tombstones_equals_rebuilding(
         mut records in build_records_strategy(),
         route_interval in 1..40usize,

@@ -10,7 +10,8 @@ use curlew_table::{Prefix, iter_covering_prefixes};
 use curlew_types::frame::FileFormat;
 
 use super::KernelConfig;
-use super::mirror::RouteMap;
+use super::mirror::RouteAction;
+use super::routes::Routes;
 use crate::relay::netlink::route::{Action, LOCAL_TABLE_ID, MAIN_TABLE_ID};
 use crate::relay::resolver::{Host, is_link_local};
 use crate::relay::state_file::{StateFile, StoredValue};
@@ -41,7 +42,7 @@ pub(super) struct ControlRoutes {
     /// Those of the host's routes that cover a control prefix.
     gateways: BTreeSet<IpAddr>,
     prefixes: ControlPrefixes,
-    overrides: RouteOverrides<Action>,
+    overrides: RouteOverrides<RouteAction>,
     covered_addresses: Vec<IpAddr>,
 }
 
@@ -97,8 +98,8 @@ impl ControlRoutes {
     /// Returns the prefixes that are no longer overridden.
     pub fn update_overrides(
         &mut self,
-        get_action: impl Fn(Prefix) -> Option<Action>,
-        installed: &RouteMap,
+        get_action: impl Fn(Prefix) -> Option<RouteAction>,
+        routes: &Routes,
         host: &Host,
     ) -> Vec<Prefix> {
         let KernelConfig {
@@ -126,11 +127,16 @@ impl ControlRoutes {
         };
         let mut overrides = self.prefixes.compute_overrides(&get_action, get_own_route);
         for control in self.prefixes.iter_prefixes() {
+            overrides.extend(get_action(control).map(|_| (control, None)));
+            let installed = routes.get_installed();
             let inside = installed.range(control..=control.get_last_subprefix());
             overrides.extend(inside.map(|(prefix, _)| (*prefix, None)));
-            overrides.extend(get_action(control).map(|_| (control, None)));
         }
-        overrides.extend(thrown.iter().map(|prefix| (*prefix, Some(Action::Throw))));
+        overrides.extend(
+            thrown
+                .iter()
+                .map(|prefix| (*prefix, Some(Action::Throw.into()))),
+        );
         self.covered_addresses = covered.iter().map(Prefix::get_address).collect();
         let previous = std::mem::replace(&mut self.overrides, overrides);
         (previous.into_keys())
@@ -140,10 +146,10 @@ impl ControlRoutes {
 
     /// `address` must be in a control prefix. The route lasts until [`Self::update_overrides`].
     pub fn add_host_route(&mut self, address: IpAddr, action: Action) {
-        self.overrides.insert(address.into(), Some(action));
+        self.overrides.insert(address.into(), Some(action.into()));
     }
 
-    pub fn list_overrides(&self) -> Vec<(Prefix, Option<Action>)> {
+    pub fn list_overrides(&self) -> Vec<(Prefix, Option<RouteAction>)> {
         Vec::from_iter(self.overrides.clone())
     }
 
@@ -155,7 +161,7 @@ impl ControlRoutes {
     }
 
     /// Returns what the kernel must hold for `prefix` in place of its certified route, if that differs.
-    pub fn find_override(&self, prefix: Prefix) -> Option<Option<Action>> {
+    pub fn find_override(&self, prefix: Prefix) -> Option<Option<RouteAction>> {
         if !self.is_affected_by(prefix) {
             return None;
         }

@@ -4,15 +4,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use curlew_client::follower::{FollowerStatus, SourceAddresses};
 use curlew_table::iter_covering_prefixes;
 use curlew_types::SelectedTable;
+use curlew_types::frame::FileFormat;
 
-use super::mirror::RouteMap;
 use crate::relay::netlink::route::{Action, ForwardingPath};
 use crate::relay::resolver::Resolver;
+use crate::relay::state_file::{StateFile, StoredValue};
 
 /// Each time that this has passed without a view, the sources try other paths. It exceeds the
 /// follower's longest backoff.
@@ -30,29 +33,49 @@ struct Fallback {
     is_probe: bool,
 }
 
-#[derive(Default)]
-pub(super) struct FallbackPaths(BTreeMap<IpAddr, Fallback>);
+/// By source without a route of the host. After a reboot, its certified route may be wrong or gone.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct FallbackGateways(BTreeMap<IpAddr, IpAddr>);
+
+impl StoredValue for FallbackGateways {
+    const FILE_NAME: &str = "fallback-gateways";
+    const FORMAT: FileFormat = FileFormat {
+        name: "fallback gateway file",
+        magic: *b"CURLEWFG",
+        version: 1,
+    };
+    const SUBJECT: &str = "the gateways to the sources";
+}
+
+pub(super) struct FallbackPaths {
+    paths: BTreeMap<IpAddr, Fallback>,
+    file: Arc<StateFile<FallbackGateways>>,
+}
 
 pub(super) struct FallbackInputs<'a> {
     pub sources: &'a SourceAddresses,
     pub status: &'a FollowerStatus,
     pub table: Option<&'a SelectedTable>,
-    pub installed: &'a RouteMap,
     pub resolver: &'a Resolver,
     pub time_without_view: Duration,
 }
 
 impl FallbackPaths {
+    pub fn new(file: Arc<StateFile<FallbackGateways>>) -> Self {
+        let paths = BTreeMap::new();
+        Self { paths, file }
+    }
+
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.paths.is_empty()
     }
 
     pub fn has_probe(&self) -> bool {
-        self.0.values().any(|fallback| fallback.is_probe)
+        self.paths.values().any(|fallback| fallback.is_probe)
     }
 
     pub fn iter_paths(&self) -> impl Iterator<Item = (IpAddr, ForwardingPath)> {
-        (self.0.iter()).map(|(address, fallback)| (*address, fallback.path))
+        (self.paths.iter()).map(|(address, fallback)| (*address, fallback.path))
     }
 
     pub fn update_paths(&mut self, inputs: &FallbackInputs) {
@@ -70,7 +93,18 @@ impl FallbackPaths {
             Some((address, fallback))
         };
         let addresses = sources.to_set().into_iter();
-        self.0 = addresses.filter_map(select_fallback).collect();
+        self.paths = addresses.filter_map(select_fallback).collect();
+
+        let mut stored = self.file.value.lock();
+        let mut gateways = stored.0.clone();
+        gateways.extend(
+            (self.iter_paths()).filter_map(|(address, path)| Some((address, path.gateway?))),
+        );
+        gateways.retain(|address, _| !inputs.has_host_route(*address));
+        if stored.0 != gateways {
+            stored.0 = gateways;
+            self.file.changes.notify_one();
+        }
     }
 
     fn select_fallback(
@@ -80,13 +114,7 @@ impl FallbackPaths {
         is_unreachable: bool,
         inputs: &FallbackInputs,
     ) -> Option<Fallback> {
-        let resolver = inputs.resolver;
-        let has_host_route = (resolver.host.list_covering_actions(address).iter()).any(|action| {
-            matches!(action, Action::Local | Action::Encapsulate(_))
-                || action
-                    .get_path()
-                    .is_some_and(|path| resolver.is_working(&path))
-        });
+        let (resolver, has_host_route) = (inputs.resolver, inputs.has_host_route(address));
         let (elapsed_s, interval_s) = (
             inputs.time_without_view.as_secs(),
             ROTATION_INTERVAL.as_secs(),
@@ -94,15 +122,21 @@ impl FallbackPaths {
         let rotation = elapsed_s / interval_s;
         let is_probe_due = rotation > 0 && elapsed_s % interval_s < PROBE_DURATION.as_secs();
         let is_needed = !has_host_route || is_probe_due && is_unreachable;
-        let find_installed = || {
-            let path = inputs.installed.get(&address.into())?.get_path()?;
-            (!has_host_route).then_some(Fallback {
-                path,
+        let find_stored = || {
+            let gateway = *self
+                .file
+                .value
+                .lock()
+                .0
+                .get(&address)
+                .filter(|_| !has_host_route)?;
+            Some(Fallback {
+                path: resolver.resolve_next_hop(gateway).get_path()?,
                 rotation,
                 is_probe: false,
             })
         };
-        let current = self.0.get(&address).copied().or_else(find_installed);
+        let current = self.paths.get(&address).copied().or_else(find_stored);
         if !is_needed && !current.is_some_and(|current| current.is_probe && is_subscribed) {
             return None;
         }
@@ -130,6 +164,13 @@ impl FallbackPaths {
 }
 
 impl FallbackInputs<'_> {
+    fn has_host_route(&self, address: IpAddr) -> bool {
+        (self.resolver.host.list_covering_actions(address).iter()).any(|action| {
+            matches!(action, Action::Local | Action::Encapsulate(_))
+                || (action.get_path()).is_some_and(|path| self.resolver.is_working(&path))
+        })
+    }
+
     /// Lists the working paths of the routes that cover `address`, the most specific first.
     fn list_certified_paths(&self, address: IpAddr) -> Vec<ForwardingPath> {
         let paths = iter_covering_prefixes(address).filter_map(|prefix| {

@@ -3,19 +3,18 @@
 //! A list is identified by its prefixes' candidates, which no lease or drain changes. So those move
 //! the list's traffic, and no route.
 
-use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::ops::Deref;
-use std::rc::Rc;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
 
 use curlew_table::{NextHop, Prefix, Route};
 use curlew_types::{CandidateSet, SelectedTable, Selector};
 use foldhash::HashMap;
 
 use super::groups::{Groups, Member, list_members, list_weighted_members};
-use super::mirror::RouteMap;
+use super::mirror::{ListReference, RouteAction, RouteMap};
 use super::status::ErrorReporter;
 use crate::relay::netlink::route::{Action, ForwardingPath};
 use crate::relay::resolver::{Resolution, Resolver};
@@ -27,15 +26,13 @@ const MAX_DELETED_OBJECT_COUNT: usize = 256;
 /// Most unresolved next hops in the status.
 const MAX_LISTED_NEXT_HOP_COUNT: usize = 100;
 
-/// The current action of a list. It is `None` if no next hop resolves: such routes are not in the kernel.
-pub(super) type SharedAction = Rc<RefCell<Option<Action>>>;
-
 #[derive(Default)]
 struct List {
-    route_count: usize,
+    references: Weak<ListReference>,
     /// The result of [`ListKey::select_route`].
     route: Option<Route>,
-    action: SharedAction,
+    /// `None` if no next hop resolves: such routes are not in the kernel.
+    action: Option<Action>,
     /// Every gateway to which a next hop can resolve.
     gateways: Vec<IpAddr>,
     /// With the reason.
@@ -43,8 +40,13 @@ struct List {
 }
 
 impl List {
+    /// Counts the routes that have been written or found unresolved, not those that are queued.
+    fn get_route_count(&self) -> usize {
+        self.references.strong_count()
+    }
+
     fn get_group_id(&self) -> Option<u32> {
-        match *self.action.borrow() {
+        match self.action {
             Some(Action::Object(id)) => Some(id),
             _ => None,
         }
@@ -72,7 +74,7 @@ pub(super) struct Lists {
     changed_route_count: usize,
     /// False if every next hop resolves, which saves a pass over the lists for each status.
     may_have_unresolved: bool,
-    has_garbage: bool,
+    has_garbage: Arc<AtomicBool>,
     has_gateway_change: bool,
     errors: ErrorReporter,
 }
@@ -119,34 +121,63 @@ impl Lists {
             incomplete_lists: Vec::new(),
             changed_route_count: 0,
             may_have_unresolved: false,
-            has_garbage: true,
+            has_garbage: Arc::new(true.into()),
             has_gateway_change: true,
             errors,
         }
     }
 
-    pub fn get_action(&self, prefix: Prefix, candidates: CandidateSet) -> Option<Action> {
-        let list = self.lists.get(&ListKey::new(prefix, candidates))?;
-        list.action.borrow().clone()
+    /// Returns the action of the route to `prefix`, and a reference that keeps its list. Creates that if needed.
+    pub fn acquire_list(
+        &mut self,
+        prefix: Prefix,
+        candidates: CandidateSet,
+        resolver: &Resolver,
+    ) -> (Option<Action>, Arc<ListReference>) {
+        let key = ListKey::new(prefix, candidates);
+        if let Some(list) = self.lists.get(&key)
+            && let Some(reference) = list.references.upgrade()
+        {
+            return (list.action.clone(), reference);
+        }
+        let has_garbage = Arc::clone(&self.has_garbage);
+        let reference = Arc::new(ListReference { has_garbage });
+        let list = match self.lists.get_mut(&key) {
+            Some(list) => list,
+            None => self.update_list(key, resolver, Repair::Defer),
+        };
+        list.references = Arc::downgrade(&reference);
+        (list.action.clone(), reference)
     }
 
-    /// Adds the first view, and returns its number of routes. A list adopts the group of an earlier
-    /// run that only its own routes use, so that a restart rewrites no route.
-    pub fn add_table(
+    /// Like [`Self::acquire_list`], for a route that resolves.
+    pub fn acquire_action(
+        &mut self,
+        prefix: Prefix,
+        candidates: CandidateSet,
+        resolver: &Resolver,
+    ) -> Option<RouteAction> {
+        let (action, list) = self.acquire_list(prefix, candidates, resolver);
+        let list = Some(list);
+        action.map(|action| RouteAction { action, list })
+    }
+
+    /// Makes each list of the first view adopt the group of an earlier run that only its own routes
+    /// use, so that a restart rewrites no route.
+    pub fn adopt_groups(
         &mut self,
         table: &SelectedTable,
         installed: impl Deref<Target = RouteMap>,
         resolver: &Resolver,
-    ) -> usize {
-        let (mut owners, mut route_count) = (HashMap::<u32, Option<ListKey>>::default(), 0);
-        for (prefix, candidates) in table.iter_candidates(Prefix::MIN) {
-            let key = ListKey::new(prefix, candidates);
-            if let Some(Action::Object(id)) = installed.get(&prefix) {
+    ) {
+        let mut owners = HashMap::<u32, Option<ListKey>>::default();
+        let routes = table.iter_candidates(Prefix::MIN);
+        for (prefix, candidates) in routes.take_while(|_| !installed.is_empty()) {
+            if let Some(Action::Object(id)) = installed.get(&prefix).map(|route| &route.action) {
+                let key = ListKey::new(prefix, candidates);
                 let owner = owners.entry(*id).or_insert_with(|| Some(key.clone()));
                 owner.take_if(|owner| *owner != key);
             }
-            self.lists.entry(key).or_default().route_count += 1;
-            route_count += 1;
         }
         // The groups write to the mirror, of which `installed` holds a lock.
         drop(installed);
@@ -155,39 +186,10 @@ impl Lists {
                 && let Some(route) = key.select_route(&self.selector)
                 && self.groups.adopt_group(id, route.get_next_hops(), resolver)
             {
-                self.lists
-                    .entry(key)
-                    .or_default()
-                    .action
-                    .replace(Some(Action::Object(id)));
+                self.lists.entry(key).or_default().action = Some(Action::Object(id));
             }
         }
         self.update_lists(resolver);
-        // The first sweep writes every route.
-        self.changed_route_count = 0;
-        route_count
-    }
-
-    pub fn add_route(
-        &mut self,
-        prefix: Prefix,
-        candidates: CandidateSet,
-        resolver: &Resolver,
-    ) -> SharedAction {
-        let key = ListKey::new(prefix, candidates);
-        let list = match self.lists.get_mut(&key) {
-            Some(list) => list,
-            None => self.update_list(key, resolver, Repair::Defer),
-        };
-        list.route_count += 1;
-        Rc::clone(&list.action)
-    }
-
-    pub fn remove_route(&mut self, prefix: Prefix, candidates: CandidateSet) {
-        if let Some(list) = self.lists.get_mut(&ListKey::new(prefix, candidates)) {
-            list.route_count -= 1;
-            self.has_garbage |= list.route_count == 0;
-        }
     }
 
     /// Returns whether the traffic of all lists follows `selector` now. Otherwise that takes the
@@ -223,7 +225,7 @@ impl Lists {
                 self.update_list(key, resolver, Repair::MoveRoutes);
             }
         }
-        self.has_garbage = true;
+        self.has_garbage.store(true, Ordering::Relaxed);
         has_moved
     }
 
@@ -264,8 +266,8 @@ impl Lists {
         let list = self.lists.entry(key).or_default();
         self.has_gateway_change |= list.gateways != gateways;
         (list.route, list.gateways) = (route, gateways);
-        if list.action.replace(action.clone()) != action {
-            self.changed_route_count += list.route_count;
+        if std::mem::replace(&mut list.action, action.clone()) != action {
+            self.changed_route_count += list.get_route_count();
         }
         list.unresolved_next_hops = unresolved_next_hops;
         self.may_have_unresolved |= action.is_none() || !list.unresolved_next_hops.is_empty();
@@ -343,12 +345,8 @@ impl Lists {
 
     /// Returns whether some list's routes name their links themselves, and not through a group.
     pub fn has_direct_routes(&self) -> bool {
-        (self.lists.values()).any(|list| {
-            matches!(
-                *list.action.borrow(),
-                Some(Action::Forward(_) | Action::Multipath(_))
-            )
-        })
+        (self.lists.values())
+            .any(|list| matches!(list.action, Some(Action::Forward(_) | Action::Multipath(_))))
     }
 
     pub fn take_changed_route_count(&mut self) -> usize {
@@ -365,14 +363,14 @@ impl Lists {
     }
 
     pub fn has_garbage(&self) -> bool {
-        self.has_garbage
+        self.has_garbage.load(Ordering::Relaxed)
     }
 
     /// Deletes lists without routes, and some unused objects. Every route must have its list's action.
     pub fn collect_garbage(&mut self) {
         self.has_gateway_change |= self
             .lists
-            .extract_if(|_, list| list.route_count == 0)
+            .extract_if(|_, list| list.get_route_count() == 0)
             .count()
             > 0;
         self.groups.release_lost_ids();
@@ -380,7 +378,8 @@ impl Lists {
         let unused_ids = self.groups.list_unused_ids(used_ids.collect());
         let result = (unused_ids.iter().rev().take(MAX_DELETED_OBJECT_COUNT))
             .try_for_each(|id| self.groups.delete_object(*id));
-        self.has_garbage = result.is_ok() && unused_ids.len() > MAX_DELETED_OBJECT_COUNT;
+        let has_garbage = result.is_ok() && unused_ids.len() > MAX_DELETED_OBJECT_COUNT;
+        self.has_garbage.store(has_garbage, Ordering::Relaxed);
         self.errors.check_result("delete a nexthop object", result);
     }
 
@@ -391,15 +390,15 @@ impl Lists {
     pub fn count_unresolved_routes(&self) -> usize {
         let lists = self
             .iter_possibly_unresolved()
-            .filter(|list| list.action.borrow().is_none());
-        lists.map(|list| list.route_count).sum()
+            .filter(|list| list.action.is_none());
+        lists.map(List::get_route_count).sum()
     }
 
     pub fn list_unresolved_next_hops(&self) -> BTreeMap<IpAddr, &'static str> {
         let mut next_hops = BTreeMap::new();
         for list in self
             .iter_possibly_unresolved()
-            .filter(|list| list.route_count > 0)
+            .filter(|list| list.get_route_count() > 0)
         {
             let free_count = MAX_LISTED_NEXT_HOP_COUNT - next_hops.len();
             next_hops.extend(list.unresolved_next_hops.iter().copied().take(free_count));

@@ -2,13 +2,40 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::net::IpAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use curlew_table::{Prefix, iter_covering_prefixes};
 
 use crate::relay::Resolution;
 use crate::relay::netlink::route::{Action, ForwardingPath};
 
-pub(super) type RouteMap = BTreeMap<Prefix, Action>;
+pub(super) type RouteMap = BTreeMap<Prefix, RouteAction>;
+
+/// Each route of a next-hop list holds a reference, so the list needs no record of its routes.
+pub(super) struct ListReference {
+    /// Set when the last reference is dropped.
+    pub has_garbage: Arc<AtomicBool>,
+}
+
+impl Drop for ListReference {
+    fn drop(&mut self) {
+        self.has_garbage.store(true, Ordering::Relaxed);
+    }
+}
+
+#[derive(Clone)]
+pub(super) struct RouteAction {
+    pub action: Action,
+    /// `None` for a control route, and for a route of an earlier run.
+    pub list: Option<Arc<ListReference>>,
+}
+
+impl From<Action> for RouteAction {
+    fn from(action: Action) -> Self {
+        Self { action, list: None }
+    }
+}
 
 #[derive(Default)]
 pub(in crate::relay) struct KernelMirror {
@@ -32,7 +59,7 @@ impl KernelMirror {
             .find_map(|other| self.routes.get_key_value(&other))
             .filter(|(other, _)| **other == prefix || self.fragments.contains(other))
             .filter(|_| !is_unconfirmed);
-        let Some((_, action)) = longest_match else {
+        let Some((_, RouteAction { action, .. })) = longest_match else {
             return false;
         };
         let expected = match resolution {

@@ -27,6 +27,7 @@ use tokio::sync::{mpsc, watch};
 
 pub use self::cleanup::{RemovedCounts, remove_kernel_routes};
 use self::control_routes::{ControlRoutes, Ipv6Gateways};
+use self::fallback_paths::{FallbackGateways, FallbackPaths};
 pub(super) use self::mirror::KernelMirror;
 use self::routes::delete_route;
 pub use self::status::KernelStatus;
@@ -134,7 +135,10 @@ pub(super) async fn start_synchronizer(
     follower: &FollowerConfig,
     probes: &[std::net::SocketAddr],
     control_prefixes: &[Prefix],
-    gateway_file: Arc<StateFile<Ipv6Gateways>>,
+    (gateway_file, fallback_file): (
+        Arc<StateFile<Ipv6Gateways>>,
+        Arc<StateFile<FallbackGateways>>,
+    ),
 ) -> Result<()> {
     let netlink = open_netlink(&config)?;
     let id_lock = lock_nexthop_ids(&config)?;
@@ -155,14 +159,23 @@ pub(super) async fn start_synchronizer(
         check_tunnels(&sources.borrow().to_set(), &host, has_ipsec_policy())?;
     }
     let control = ControlRoutes::new(config, control_prefixes, probes, Arc::clone(&gateway_file));
+    let fallbacks = FallbackPaths::new(Arc::clone(&fallback_file));
     relay.store_changes(gateway_file);
+    relay.store_changes(fallback_file);
     let state = Arc::clone(&relay.state);
     state.kernel_status.lock().is_loading = true;
     let mirror = Arc::clone(state.kernel_mirror.get_or_init(Arc::default));
     Ok(relay.spawn_thread_task("kernel", async move || {
         let _id_lock = id_lock;
-        let synchronizer =
-            Synchronizer::load(config, netlink, control, checks_tunnels, mirror, state)?;
+        let synchronizer = Synchronizer::load(
+            config,
+            netlink,
+            control,
+            fallbacks,
+            checks_tunnels,
+            mirror,
+            state,
+        )?;
         synchronizer
             .synchronize_routes(foreign_changes, sources, gateway_sender)
             .await

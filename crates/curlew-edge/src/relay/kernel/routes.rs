@@ -9,7 +9,7 @@ use netlink_packet_core::{NLM_F_CREATE, NLM_F_EXCL, NLM_F_REPLACE};
 use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard};
 
 use super::KernelConfig;
-use super::mirror::{KernelMirror, RouteMap};
+use super::mirror::{KernelMirror, RouteAction, RouteMap};
 use super::status::ErrorReporter;
 use crate::relay::netlink::route::{
     Action, build_route_request, dump_routes, has_protocol, parse_route,
@@ -60,7 +60,7 @@ pub(super) fn list_routes(config: KernelConfig, table_id: u32) -> io::Result<Rou
         }
         (listing.degraded_prefixes).extend(route.has_dead_path().then_some(route.prefix));
         actions.insert(action.clone());
-        Some((route.prefix, actions.get(&action)?.clone()))
+        Some((route.prefix, actions.get(&action)?.clone().into()))
     })?;
     listing.routes = routes.into_iter().collect();
     Ok(listing)
@@ -132,12 +132,16 @@ impl Routes {
                 self.get_installed().get(&prefix).cloned(),
             );
         }
-        self.unlisted = std::mem::replace(&mut self.mirror.write().routes, listed);
-        let mirror = self.mirror.read();
-        let mut listed = mirror.routes.keys().peekable();
-        self.unlisted.retain(|prefix, _| {
-            while listed.next_if(|other| *other < prefix).is_some() {}
-            listed.peek() != Some(&prefix)
+        let mut mirror = self.mirror.write();
+        self.unlisted = std::mem::replace(&mut mirror.routes, listed);
+        let mut listed = mirror.routes.iter_mut().peekable();
+        self.unlisted.retain(|prefix, route| {
+            while listed.next_if(|(other, _)| *other < prefix).is_some() {}
+            let (list, found) = (
+                route.list.take(),
+                listed.next_if(|(other, _)| *other == prefix),
+            );
+            found.map(|(_, found)| found.list = list).is_none()
         });
         drop(mirror);
         self.remove_dead_paths(listing.degraded_prefixes)
@@ -149,7 +153,7 @@ impl Routes {
         let take_action = |prefix| {
             let action = std::mem::replace(
                 self.mirror.write().routes.get_mut(&prefix)?,
-                Action::Unusable,
+                Action::Unusable.into(),
             );
             Some((prefix, Some(action)))
         };
@@ -162,7 +166,7 @@ impl Routes {
     /// A second thread waits for the kernel, while this one computes the next requests.
     pub fn write_routes(
         &mut self,
-        routes: impl IntoIterator<Item = (Prefix, Option<Action>)>,
+        routes: impl IntoIterator<Item = (Prefix, Option<RouteAction>)>,
     ) -> io::Result<usize> {
         let (mut routes, mut requests) = (routes.into_iter(), Vec::new());
         let is_short = (routes.size_hint().1).is_some_and(|count| count <= MAX_INLINE_ROUTE_COUNT);
@@ -208,14 +212,15 @@ impl Routes {
     /// Records each request as successful. Its sequence number is its index in `requests`.
     fn encode_datagram(
         &mut self,
-        routes: &mut impl Iterator<Item = (Prefix, Option<Action>)>,
+        routes: &mut impl Iterator<Item = (Prefix, Option<RouteAction>)>,
         requests: &mut Vec<(Prefix, Option<Action>)>,
     ) -> io::Result<Vec<u8>> {
         let (mut datagram, end) = (Vec::new(), requests.len() + MAX_REQUEST_COUNT);
         while requests.len() < end
-            && let Some((prefix, action)) = routes.next()
+            && let Some((prefix, route)) = routes.next()
         {
-            let flags = match (self.set_action(prefix, action.clone()), &action) {
+            let action = route.as_ref().map(|route| route.action.clone());
+            let flags = match (self.set_action(prefix, route), &action) {
                 // Also without a previous action, since the last dump may have skipped the route.
                 (_, None) => 0,
                 (previous, _) if previous == action => continue,
@@ -238,7 +243,13 @@ impl Routes {
     ) -> io::Result<()> {
         let exists = error.kind() == io::ErrorKind::AlreadyExists;
         if action.is_none() && is_missing(&error)
-            || exists && self.unlisted.remove(&prefix).as_ref() == action
+            || exists
+                && self
+                    .unlisted
+                    .remove(&prefix)
+                    .map(|route| route.action)
+                    .as_ref()
+                    == action
         {
             return Ok(());
         }
@@ -252,9 +263,12 @@ impl Routes {
     }
 
     /// Returns the previous action.
-    fn set_action(&mut self, prefix: Prefix, action: Option<Action>) -> Option<Action> {
-        let mut mirror = self.mirror.write();
-        let previous = set_action(&mut mirror.routes, prefix, action.clone());
+    fn set_action(&mut self, prefix: Prefix, route: Option<RouteAction>) -> Option<Action> {
+        let (mut mirror, action) = (
+            self.mirror.write(),
+            route.as_ref().map(|route| route.action.clone()),
+        );
+        let previous = set_action(&mut mirror.routes, prefix, route).map(|route| route.action);
         if previous != action {
             mirror.unconfirmed_prefixes.push(prefix);
         }
@@ -267,7 +281,11 @@ impl Routes {
     }
 }
 
-fn set_action(routes: &mut RouteMap, prefix: Prefix, action: Option<Action>) -> Option<Action> {
+fn set_action(
+    routes: &mut RouteMap,
+    prefix: Prefix,
+    action: Option<RouteAction>,
+) -> Option<RouteAction> {
     match action {
         Some(action) => routes.insert(prefix, action),
         None => routes.remove(&prefix),

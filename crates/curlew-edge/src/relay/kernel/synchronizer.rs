@@ -1,5 +1,7 @@
 //! Applies each change of the view, the resolver or the kernel, the most urgent work first.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::io;
 use std::net::IpAddr;
 use std::ops::Bound;
@@ -8,8 +10,7 @@ use std::time::Duration;
 
 use curlew_client::follower::SourceAddresses;
 use curlew_table::Prefix;
-use curlew_types::{SelectedTable, View};
-use foldhash::HashMap;
+use curlew_types::{CandidateSet, Change, Height, SelectedTable, View};
 use futures::future::OptionFuture;
 use parking_lot::RwLock;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -17,12 +18,12 @@ use tokio::time::{Instant, interval, sleep_until};
 
 use super::KernelConfig;
 use super::backlog::{Backlog, ViewToken};
-use super::changes::iter_changes;
+use super::changes::list_writes;
 use super::control_routes::ControlRoutes;
 use super::fallback_paths::{FallbackInputs, FallbackPaths, ROTATION_INTERVAL};
 use super::groups::Groups;
-use super::lists::{Lists, SharedAction};
-use super::mirror::KernelMirror;
+use super::lists::Lists;
+use super::mirror::{KernelMirror, ListReference, RouteAction};
 use super::routes::{RouteListing, Routes, list_routes};
 use super::status::ErrorReporter;
 use super::tunnel_check::check_tunnels;
@@ -41,6 +42,8 @@ const TURN_TIMEOUT: Duration = Duration::from_millis(10);
 const AUDIT_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Interval at which the fallback paths follow the time without a view, and the follower's status.
 const FALLBACK_INTERVAL: Duration = Duration::from_secs(1);
+
+type UnresolvedRoutes = BTreeMap<Prefix, Arc<ListReference>>;
 
 /// A pass over the whole table, in key order, that writes each route that differs from the kernel's.
 struct Sweep {
@@ -62,7 +65,7 @@ pub(super) struct Synchronizer {
     errors: ErrorReporter,
     /// Until the first view, the routes of the previous run keep forwarding.
     table: Option<SelectedTable>,
-    epoch: u64,
+    height: Height,
     resolver: Resolver,
     sources: SourceAddresses,
     lists: Lists,
@@ -78,8 +81,8 @@ pub(super) struct Synchronizer {
     last_view_at: Instant,
     /// Prefixes that a view or another program has changed.
     backlog: Backlog,
-    /// The newest action of the prefixes that views have queued, which saves a lookup in the table.
-    queued_actions: HashMap<Prefix, Option<SharedAction>>,
+    /// The routes of which no next hop resolves. They are not in the kernel.
+    unresolved_routes: UnresolvedRoutes,
     sweep: Option<Sweep>,
     /// Restarting the running sweep instead would starve the end of the table while a link flaps.
     next_sweep: Option<SweepRequest>,
@@ -96,6 +99,7 @@ impl Synchronizer {
         config: KernelConfig,
         netlink: Netlink,
         control: ControlRoutes,
+        fallbacks: FallbackPaths,
         checks_tunnels: bool,
         mirror: Arc<RwLock<KernelMirror>>,
         state: Arc<State>,
@@ -109,21 +113,21 @@ impl Synchronizer {
             config,
             state,
             table: None,
-            epoch: 0,
+            height: Height::default(),
             resolver: Resolver::default(),
             sources: SourceAddresses::default(),
             routes: Routes::new(netlink, config, listing, mirror, errors.clone())?,
             lists: Lists::new(groups, config.hide_backups, errors.clone()),
             errors,
             control,
-            fallbacks: FallbackPaths::default(),
+            fallbacks,
             is_control_outdated: true,
             checks_tunnels,
             control_gateways: Vec::new(),
             has_gateway_change: false,
             last_view_at: Instant::now(),
             backlog: Backlog::default(),
-            queued_actions: HashMap::default(),
+            unresolved_routes: UnresolvedRoutes::new(),
             sweep: None,
             next_sweep: None,
             repair_tokens: Vec::new(),
@@ -228,8 +232,7 @@ impl Synchronizer {
     fn change_view(&mut self, view: &View, table: &SelectedTable) {
         self.last_view_at = Instant::now();
         let token = self.backlog.add_view(view.get_certificate().clone());
-        let epoch = view.get_height().epoch;
-        let is_same_epoch = std::mem::replace(&mut self.epoch, epoch) == epoch;
+        let previous_height = std::mem::replace(&mut self.height, view.get_height());
         let entry_count = table.get_table().get_entry_count();
         // This moves the traffic of a drained or expired origin, so it precedes all work per prefix.
         if !self
@@ -241,30 +244,41 @@ impl Synchronizer {
         let Some(previous) = self.table.replace(table.clone()) else {
             let installed = self.routes.get_installed();
             let installed_count = installed.len();
-            let route_count = self.lists.add_table(table, installed, &self.resolver);
+            self.lists.adopt_groups(table, installed, &self.resolver);
+            let route_count = table.get_table().get_route_count();
             return self.request_sweep(route_count.abs_diff(installed_count), [token]);
         };
-        let mut writes = HashMap::<_, Vec<Prefix>>::default();
-        for change in iter_changes(table, &previous, is_same_epoch) {
-            let prefix = change.prefix;
-            let action =
-                (change.candidates).map(|set| self.lists.add_route(prefix, set, &self.resolver));
-            if let Some(candidates) = change.previous_candidates {
-                self.lists.remove_route(prefix, candidates);
+        let changes = self.list_changes(previous_height);
+        // The first sweep will write the later prefixes anyway, and three times as fast in key order.
+        let is_loading = self.state.kernel_status.lock().is_loading;
+        let mut sweep = self.sweep.as_mut().filter(|_| is_loading);
+        (sweep.iter_mut()).for_each(|sweep| sweep.request.tokens.push(token.clone()));
+        for mut prefixes in list_writes(table, &previous, changes) {
+            self.is_control_outdated |=
+                (prefixes.iter()).any(|prefix| self.control.is_affected_by(*prefix));
+            if let Some(sweep) = &sweep {
+                prefixes.retain(|prefix| *prefix < sweep.next_prefix);
             }
-            self.queued_actions.insert(prefix, action);
-            self.is_control_outdated |= self.control.is_affected_by(prefix);
-            writes.entry(change.write_id).or_default().push(prefix);
-        }
-        for prefixes in writes.into_values() {
             self.backlog.add_write(prefixes, token.clone());
         }
         // While updates outrun the kernel, a sweep bounds the backlog's memory.
         if self.backlog.get_prefix_count() > 2 * entry_count + BATCH_SIZE {
             let tokens = self.backlog.clear_writes();
-            self.queued_actions = HashMap::default();
             self.request_sweep(entry_count, tokens);
         }
+    }
+
+    /// Returns the changes up to the current view, unless a transfer has replaced the table since `base`.
+    fn list_changes(&self, base: Height) -> Option<Vec<Change>> {
+        let history = self.state.kernel_history.lock();
+        let (mut changes, mut last_height) = (Vec::new(), base);
+        for (certificate, change) in history.iter_since(base)? {
+            if certificate.get_height() <= self.height {
+                last_height = certificate.get_height();
+                changes.push(change.clone());
+            }
+        }
+        (last_height == self.height).then_some(changes)
     }
 
     fn request_sweep(&mut self, route_count: usize, tokens: impl IntoIterator<Item = ViewToken>) {
@@ -311,7 +325,7 @@ impl Synchronizer {
         if !std::mem::take(&mut self.is_control_outdated) {
             return Ok(());
         }
-        let (installed, host) = (self.routes.get_installed(), &self.resolver.host);
+        let host = &self.resolver.host;
         let (status, sources) = (
             self.state.follower_status.borrow().clone(),
             self.sources.to_set(),
@@ -320,19 +334,22 @@ impl Synchronizer {
             sources: &self.sources,
             status: &status,
             table: self.table.as_ref(),
-            installed: &installed,
             resolver: &self.resolver,
             time_without_view: self.last_view_at.elapsed(),
         });
         // Before the first view, the routes of an earlier run may cover the sources.
+        let lists = RefCell::new(&mut self.lists);
         let get_action = |prefix| match &self.table {
-            Some(table) => self
-                .lists
-                .get_action(prefix, table.get_candidates(&prefix)?),
-            None => installed.get(&prefix).cloned(),
+            Some(table) => {
+                let candidates = table.get_candidates(&prefix)?;
+                (lists.borrow_mut()).acquire_action(prefix, candidates, &self.resolver)
+            }
+            None => self.routes.get_installed().get(&prefix).cloned(),
         };
         self.control.update_prefixes(&sources, host);
-        let released_prefixes = self.control.update_overrides(get_action, &installed, host);
+        let released_prefixes = self
+            .control
+            .update_overrides(get_action, &self.routes, host);
         let mut gateways = Vec::from_iter(self.control.iter_gateways());
         for (address, path) in self.fallbacks.iter_paths() {
             gateways.extend(path.gateway);
@@ -346,7 +363,6 @@ impl Synchronizer {
         let released = (released_prefixes.into_iter())
             .filter(|prefix| self.control.find_override(*prefix).is_none());
         routes.extend(released.map(|prefix| (prefix, get_action(prefix))));
-        drop(installed);
         // No address is without a route in between.
         routes.sort_by_key(|(_, action)| action.is_none());
         self.routes.set_fragments(self.control.list_fragments());
@@ -389,22 +405,15 @@ impl Synchronizer {
             self.request_sweep(0, tokens);
         }
         self.write_control_routes()?;
-        let routes = (self.backlog.take_prefixes(BATCH_SIZE).into_iter())
-            .map(|prefix| match self.queued_actions.remove(&prefix) {
-                Some(action) => (prefix, action.and_then(|action| action.borrow().clone())),
-                None => {
-                    let candidates = table.get_candidates(&prefix);
-                    (
-                        prefix,
-                        candidates.and_then(|set| self.lists.get_action(prefix, set)),
-                    )
-                }
-            })
-            .map(|(prefix, action)| (prefix, self.control.find_override(prefix).unwrap_or(action)));
+        let routes = (self.backlog.take_prefixes(BATCH_SIZE).into_iter()).map(|prefix| {
+            self.unresolved_routes.remove(&prefix);
+            let route = table.get_candidates(&prefix).and_then(|candidates| {
+                let (lists, unresolved) = (&mut self.lists, &mut self.unresolved_routes);
+                resolve_route(prefix, candidates, lists, unresolved, &self.resolver)
+            });
+            (prefix, self.control.find_override(prefix).unwrap_or(route))
+        });
         self.routes.write_routes(routes)?;
-        if self.queued_actions.is_empty() {
-            self.queued_actions.shrink_to(BATCH_SIZE);
-        }
         self.advance_sweep(&table)?;
         if !self.has_changes() && self.lists.has_garbage() {
             self.lists.collect_garbage();
@@ -423,8 +432,15 @@ impl Synchronizer {
             return Ok(());
         };
         let (mut remainder, mut expected) = (table.iter_candidates(sweep.next_prefix), Vec::new());
+        let mut unresolved = UnresolvedRoutes::new();
         let routes = (remainder.by_ref().take(BATCH_SIZE)).filter_map(|(prefix, candidates)| {
-            let action = self.lists.get_action(prefix, candidates)?;
+            let action = resolve_route(
+                prefix,
+                candidates,
+                &mut self.lists,
+                &mut unresolved,
+                &self.resolver,
+            )?;
             self.control.find_override(prefix).is_none().then(|| {
                 expected.push(prefix);
                 (prefix, Some(action))
@@ -434,13 +450,15 @@ impl Synchronizer {
 
         let next_prefix = remainder.next().map(|(prefix, _)| prefix);
         let end = next_prefix.map_or(Bound::Unbounded, Bound::Excluded);
+        let range = (Bound::Included(sweep.next_prefix), end);
+        (self.unresolved_routes.extract_if(range, |_, _| true)).for_each(drop);
+        self.unresolved_routes.extend(unresolved);
         let (routes, mut expected) = (self.routes.get_installed(), expected.iter().peekable());
-        let deletions =
-            (routes.range((Bound::Included(sweep.next_prefix), end))).filter(|(prefix, _)| {
-                while expected.next_if(|other| other < prefix).is_some() {}
-                expected.peek() != Some(prefix)
-                    && self.control.find_override(**prefix).flatten().is_none()
-            });
+        let deletions = (routes.range(range)).filter(|(prefix, _)| {
+            while expected.next_if(|other| other < prefix).is_some() {}
+            expected.peek() != Some(prefix)
+                && self.control.find_override(**prefix).flatten().is_none()
+        });
         let deletions = Vec::from_iter(deletions.map(|(prefix, _)| (*prefix, None)));
         drop(routes);
         written_count += self.routes.write_routes(deletions)?;
@@ -469,4 +487,21 @@ impl Synchronizer {
         status.unresolved_route_count = unresolved_route_count;
         status.unresolved_next_hops = unresolved_next_hops;
     }
+}
+
+/// Adds the route to `unresolved_routes` if it has no action.
+fn resolve_route(
+    prefix: Prefix,
+    candidates: CandidateSet,
+    lists: &mut Lists,
+    unresolved_routes: &mut UnresolvedRoutes,
+    resolver: &Resolver,
+) -> Option<RouteAction> {
+    let (action, list) = lists.acquire_list(prefix, candidates, resolver);
+    let Some(action) = action else {
+        unresolved_routes.insert(prefix, list);
+        return None;
+    };
+    let list = Some(list);
+    Some(RouteAction { action, list })
 }

@@ -26,7 +26,7 @@ pub const IDLE_INTERVAL: Duration = multiply_delta(2.5);
 /// follow it after three quarters of that. The proposer sends something every half `KEEP_ALIVE_INTERVAL`.
 pub const TAKEOVER_TIMEOUT: Duration = multiply_delta(0.8);
 /// After this long without a message from the proposer, a node complains and bypasses the link.
-pub const SILENCE_TIMEOUT: Duration = multiply_delta(2.5);
+pub const SILENCE_TIMEOUT: Duration = multiply_delta(1.5);
 /// A node complains after this long without a new certificate.
 pub const PROGRESS_TIMEOUT: Duration = multiply_delta(6.0);
 /// The same for a term's first certificate, which may need a nack and a fetch.

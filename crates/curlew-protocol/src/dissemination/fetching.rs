@@ -13,7 +13,7 @@ use crate::interface::MAX_MESSAGE_BYTES;
 use crate::mempool::BatchStore;
 use crate::message::{BatchId, Fetch, MAX_LIST_LENGTH, Message};
 use crate::misbehavior::{Misbehavior, check_format};
-use crate::tuning::{AGGREGATOR_TIMEOUT, LAG_TIMEOUT, RETRY_TIMEOUT, SILENCE_TIMEOUT};
+use crate::tuning::{AGGREGATOR_TIMEOUT, IDLE_INTERVAL, LAG_TIMEOUT, RETRY_TIMEOUT};
 
 #[derive(Default)]
 pub(super) struct Fetcher {
@@ -65,7 +65,7 @@ impl Dissemination {
             let newest = self.proposals.get_newest();
             if is_late
                 || newest
-                    .is_none_or(|stored| context.has_expired(stored.received_at, SILENCE_TIMEOUT))
+                    .is_none_or(|stored| context.has_expired(stored.received_at, IDLE_INTERVAL))
             {
                 let newest_height = newest
                     .map(|stored| stored.signed.header.height)

@@ -216,8 +216,12 @@ impl Forwarder {
         (self.small, self.bypassed) =
             (RecentSum::new(HOLD_INTERVAL), RecentSum::new(HOLD_INTERVAL));
         self.term_hold.restart(now);
-        self.unproposed_bytes = 0;
         self.term_entered_at = now;
+        self.take_unproposed()
+    }
+
+    pub fn take_unproposed(&mut self) -> Vec<Request> {
+        self.unproposed_bytes = 0;
         list_requests(self.unproposed.drain(..))
     }
 }

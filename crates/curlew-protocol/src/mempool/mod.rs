@@ -400,9 +400,16 @@ impl Mempool {
         chain: &ProposalChain,
         links: &Links,
         is_progressing: bool,
+        is_proposer_silent: bool,
     ) {
+        // The lanes then spread and verify the requests during the election.
+        if is_proposer_silent {
+            self.writer
+                .add_late_requests(self.forwarder.take_unproposed());
+        }
         // Under overload, forwards would only add to what a term needs for its first certificate.
-        let may_forward = is_progressing || !self.writer.is_delayed(context);
+        let may_forward =
+            !is_proposer_silent && (is_progressing || !self.writer.is_delayed(context));
         let requests = self.forwarder.forward_requests(
             context,
             &self.ingress.tracker,

@@ -82,16 +82,22 @@ impl Elections {
         .collect()
     }
 
-    /// Signs a term vote once more than half of the nodes support the term, or `f + 1` have voted for it.
-    pub fn sign_due_vote(&mut self, context: &Context) -> Option<TermVote> {
+    /// Signs a term vote once `f + 1` nodes have, or while this node asks for one of `own_terms` that more
+    /// than half of the nodes support. So a proposer that recovers while the complaints travel stays.
+    pub fn sign_due_vote(
+        &mut self,
+        context: &Context,
+        own_terms: [Option<u64>; 2],
+    ) -> Option<TermVote> {
         let cluster = &context.cluster;
-        let (term, election) = self.0.iter_mut().find(|(_, election)| {
+        let (term, election) = self.0.iter_mut().find(|(term, election)| {
             let supporters = election
                 .supporters
                 .values()
                 .filter(|expiry| context.now < **expiry);
             !election.votes.contains_key(&context.node)
-                && (supporters.count() > cluster.get_node_count() / 2
+                && ((own_terms.contains(&Some(**term))
+                    && supporters.count() > cluster.get_node_count() / 2)
                     || election.votes.len() > cluster.get_max_faulty_count())
         })?;
         let vote = TermVote::sign(cluster, *term, context.node, &*context.signer);
@@ -156,7 +162,7 @@ mod tests {
     use crate::test_requests::build_context;
 
     #[test]
-    fn vote_only_while_more_than_half_support() {
+    fn vote_only_while_this_node_and_more_than_half_support() {
         let (mut elections, mut context) = (Elections::default(), build_context(0));
         let lifetime = Duration::from_secs(1);
         for (node, time_ms, is_vote_expected) in [
@@ -167,8 +173,9 @@ mod tests {
         ] {
             context.now = Duration::from_millis(time_ms);
             elections.add_supporter(&context, node, 1, lifetime);
+            assert!(elections.sign_due_vote(&context, [Some(2), None]).is_none());
             assert_eq!(
-                elections.sign_due_vote(&context).is_some(),
+                elections.sign_due_vote(&context, [Some(1), None]).is_some(),
                 is_vote_expected
             );
         }

@@ -25,6 +25,8 @@ use crate::tuning::{
     PROGRESS_TIMEOUT, SILENCE_TIMEOUT,
 };
 
+const SILENCE_COMPLAINT: &str = "the proposer is silent";
+
 /// What the other components have observed of the proposer.
 pub(crate) struct Observations {
     pub has_overdue_request: bool,
@@ -92,6 +94,10 @@ impl Pacemaker {
     /// Returns why this node considered the proposer failed at the last poll.
     pub fn get_complaint(&self) -> Option<&'static str> {
         self.complaint
+    }
+
+    pub fn is_proposer_silent(&self) -> bool {
+        self.complaint == Some(SILENCE_COMPLAINT)
     }
 
     /// Returns whether certificates of the current term keep arriving.
@@ -219,7 +225,7 @@ impl Pacemaker {
                 timeout,
             )
         };
-        let heard_at = self.takeover.get_heard_at();
+        let heard_at = self.takeover.get_silence_start(context);
         let progress_timeout = self
             .progress_at
             .map_or(FIRST_PROGRESS_TIMEOUT, |_| PROGRESS_TIMEOUT);
@@ -237,7 +243,7 @@ impl Pacemaker {
         {
             Some("the proposer has a slow disk or is catching up")
         } else if has_expired(Some(heard_at), SILENCE_TIMEOUT) {
-            Some("the proposer is silent")
+            Some(SILENCE_COMPLAINT)
         } else if context.now >= self.restarted_at.max(heard_at) + SILENCE_TIMEOUT
             && !(links.get_reachable() - links.get_restarting_peers() - links.get_blocked_peers())
                 .contains(proposer)
@@ -295,7 +301,11 @@ impl Pacemaker {
 
     /// Signs and combines term votes. Returns the certificate of a term to enter.
     pub fn advance_elections(&mut self, context: &mut Context) -> Option<TermCertificate> {
-        if let Some(vote) = self.elections.sign_due_vote(context) {
+        let own_terms = [
+            self.complaint.map(|_| get_failover_term(context)),
+            self.placement.get_preferred_term(),
+        ];
+        if let Some(vote) = self.elections.sign_due_vote(context, own_terms) {
             (context.outbox).multicast(context.get_other_nodes(), Message::TermVote(vote));
         }
         self.elections.combine_votes(context)

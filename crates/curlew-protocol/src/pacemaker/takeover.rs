@@ -31,8 +31,10 @@ pub(super) struct Takeover {
 }
 
 impl Takeover {
-    pub fn get_heard_at(&self) -> Duration {
+    /// Returns the time from which the proposer counts as silent. While the standby waits longer, so do all nodes.
+    pub fn get_silence_start(&self, context: &Context) -> Duration {
         self.heard_at
+            + context.scale_timeout(TAKEOVER_TIMEOUT) * u32::from(self.hold.is_active(context.now))
     }
 
     pub fn record_proposer_message(&mut self, now: Duration) {
@@ -52,8 +54,7 @@ impl Takeover {
     }
 
     fn get_silence_deadline(&self, context: &Context) -> Duration {
-        let factor = 1 + u32::from(self.hold.is_active(context.now));
-        self.heard_at + context.scale_timeout(TAKEOVER_TIMEOUT) * factor
+        self.get_silence_start(context) + context.scale_timeout(TAKEOVER_TIMEOUT)
     }
 
     /// Returns when this node begins a range, and which. The standby takes over from a silent proposer.

@@ -350,6 +350,7 @@ impl Replica {
             && has_quorum;
         let due = links.poll(is_steady, self.context.now);
         self.send_heartbeats(due, None);
+        self.advance_elections();
     }
 
     /// Drains the outbox. A message to this node itself is handled here, and may add more effects.
@@ -396,6 +397,7 @@ impl StateMachine for Replica {
             self.safety.get_chain(),
             &self.dissemination.links,
             is_progressing,
+            self.pacemaker.is_proposer_silent(),
         );
         self.collect_actions(&mut actions);
         actions

@@ -1,7 +1,7 @@
 //! Collects a replica's output.
 
 use curlew_safety::{Output, OutputQueue};
-use curlew_types::{NodeIndex, NodeSet};
+use curlew_types::{Height, NodeIndex, NodeSet};
 
 use crate::LogRecord;
 use crate::interface::Action;
@@ -16,8 +16,9 @@ pub(crate) enum Effect {
         message: Message,
     },
     Action(Action),
-    /// This node's entry into the term is durable, so it may propose in it.
-    TermSynced(u64),
+    /// This node's entry into the range that starts at this height is durable. No later process of the
+    /// node begins that range, so this one may propose in it.
+    RangeSynced(Height),
 }
 
 impl From<Output> for Effect {

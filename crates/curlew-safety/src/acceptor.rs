@@ -121,6 +121,15 @@ impl Acceptor {
         })
     }
 
+    /// Raises `signed_height` without a vote, which only withholds later ones. Returns the record to persist.
+    pub fn skip_heights(&mut self, height: Height) -> Option<LogRecord> {
+        (height > self.signed_height.max(self.decided.get_height())).then(|| {
+            self.signed_height = height;
+            let requests = Vec::new();
+            LogRecord::Vote { height, requests }
+        })
+    }
+
     /// Rules 3 and 4. Returns the record to persist. The adoption must be above the decided height.
     ///
     /// `joined` are the batches of a [`Change::Requests`]. Those in `proposed` are not looked up in

@@ -161,6 +161,13 @@ impl Safety {
         (self.acceptor).handle_proposal(&tip.ok_or(Rejection::NotEligible)?, context)
     }
 
+    /// Signs nothing up to `height` any more, and logs that. For a node that [`Self::may_sign`].
+    pub fn skip_heights(&mut self, context: &mut Context<impl From<Output>>, height: Height) {
+        if let Some(record) = self.acceptor.skip_heights(height) {
+            context.outputs.persist_record(record);
+        }
+    }
+
     /// Adopts a view above the decided height. Returns whether it is a table of the chain; otherwise
     /// the chain starts again from it.
     pub fn adopt_view(

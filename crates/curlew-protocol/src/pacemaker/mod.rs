@@ -18,7 +18,7 @@ use self::takeover::Takeover;
 use crate::LogRecord;
 use crate::context::{Context, Term};
 use crate::dissemination::Links;
-use crate::message::{Message, get_range};
+use crate::message::Message;
 use crate::outbox::Effect;
 use crate::tuning::{
     COMPLAINT_INTERVAL, FIRST_PROGRESS_TIMEOUT, FRESHNESS_TIMEOUT, HEARTBEAT_INTERVAL, LAG_TIMEOUT,
@@ -51,8 +51,6 @@ pub(crate) struct Pacemaker {
     elections: Elections,
     delay_bound: DelayBound,
     takeover: Takeover,
-    /// This process has made its entry into the current term durable, so no other one proposes in it.
-    may_propose: bool,
     /// No timer has started before this: the term's entry, or the last time without a quorum.
     restarted_at: Duration,
     /// The arrival of the last new, fresh certificate of the current term.
@@ -81,7 +79,6 @@ impl Pacemaker {
             elections: Elections::default(),
             delay_bound: DelayBound::default(),
             takeover: Takeover::default(),
-            may_propose: false,
             restarted_at: context.now,
             progress_at: None,
             fresh_timestamp_us: 0,
@@ -109,14 +106,6 @@ impl Pacemaker {
         self.elections.get_share_check_deadline()
     }
 
-    pub fn record_synced_term(&mut self, context: &Context, term: u64) {
-        self.may_propose = term == context.get_term();
-    }
-
-    pub fn may_propose(&self) -> bool {
-        self.may_propose
-    }
-
     pub fn record_proposer_message(&mut self, context: &Context) {
         self.takeover.record_proposer_message(context.now);
     }
@@ -127,14 +116,17 @@ impl Pacemaker {
 
     /// See [`Takeover::find_own_range`]. A node that has seen no recent certificate may be behind.
     pub fn find_own_range(&self, context: &Context) -> Option<(Duration, u32)> {
-        (self.takeover.find_own_range(context))
-            .filter(|_| self.may_propose && self.is_progressing(context))
+        (self.takeover.find_own_range(context)).filter(|_| self.is_progressing(context))
     }
 
     /// Returns whether this node must enter `range`, which `author` follows in the current term.
     pub fn handle_claim(&mut self, context: &mut Context, author: NodeIndex, range: u32) -> bool {
         let is_progressing = self.is_progressing(context);
         (self.takeover).handle_claim(context, author, range, is_progressing)
+    }
+
+    pub fn record_certified_range(&mut self, range: u32) {
+        self.takeover.record_certified_range(range);
     }
 
     pub fn enter_range(&mut self, context: &mut Context, range: u32) {
@@ -152,8 +144,6 @@ impl Pacemaker {
         if header.height.term != context.get_term() {
             return;
         }
-        self.takeover
-            .record_certified_range(get_range(header.height));
         if certificate.get_age(context.unix_us) > context.scale_timeout(FRESHNESS_TIMEOUT) {
             if header.timestamp_us < self.fresh_timestamp_us {
                 self.backdated_at = Some(context.now);
@@ -340,8 +330,7 @@ impl Pacemaker {
         (self.fresh_timestamp_us, self.backdated_at) = (0, None);
         self.elections.enter_term(term);
         context.term = Some(Term::new(certificate, &context.cluster));
-        self.may_propose = false;
-        self.takeover.enter_term(now);
+        self.takeover.enter_term(context);
 
         // Proposals and heartbeats carry the certificate to all other nodes.
         let to =
@@ -349,7 +338,6 @@ impl Pacemaker {
         context.outbox.persist_record(LogRecord::Term(wire.clone()));
         let message = Message::TermCertificate(wire);
         context.outbox.push_after_sync(Effect::Send { to, message });
-        context.outbox.push_after_sync(Effect::TermSynced(term));
         if let Some(evidence) = context.penalties.evidence.get(&proposer) {
             let message = Message::Evidence(Box::new(evidence.clone()));
             context

@@ -52,6 +52,8 @@ pub(crate) struct Placement {
     next_evaluation_at: Duration,
     moves: Backoff,
     failures: Vec<Backoff>,
+    /// When each region last had no voter. Its exclusion after a failure runs from then.
+    voterless_at: Vec<Duration>,
 }
 
 impl Placement {
@@ -72,6 +74,7 @@ impl Placement {
             next_evaluation_at: Duration::ZERO,
             moves: Backoff::default(),
             failures: vec![Backoff::default(); region_count],
+            voterless_at: vec![Duration::ZERO; region_count],
             cluster,
         }
     }
@@ -145,9 +148,12 @@ impl Placement {
         } else {
             links.get_peers() - links.get_stalled_peers()
         } | NodeSet::from_node(self.node);
-        self.preferred_term = may_move
-            .then(|| self.find_better_term(context, voters))
-            .flatten();
+        for (region, time) in self.voterless_at.iter_mut().enumerate() {
+            if (voters & self.cluster.get_region_nodes(region)).is_empty() {
+                *time = now;
+            }
+        }
+        self.preferred_term = may_move.then(|| self.find_better_term(context)).flatten();
     }
 
     fn update_model(&mut self, links: &Links) {
@@ -172,18 +178,13 @@ impl Placement {
         }
     }
 
-    /// Only `voters` can propose.
-    fn find_better_term(&self, context: &Context, voters: NodeSet) -> Option<u64> {
+    fn find_better_term(&self, context: &Context) -> Option<u64> {
         let current_region = self.cluster.get_region(context.get_proposer()?);
         let model = &self.model;
         let is_eligible = |region: RegionIndex| {
-            let Backoff {
-                event_count,
-                last_event_at,
-            } = self.failures[region];
-            !(voters & self.cluster.get_region_nodes(region)).is_empty()
-                && (event_count == 0
-                    || context.now >= last_event_at + EXCLUSION_INTERVAL * (1 << (event_count - 1)))
+            let (failure, voterless_at) = (self.failures[region], self.voterless_at[region]);
+            let exclusion = EXCLUSION_INTERVAL * ((1 << failure.event_count) / 2);
+            context.now > failure.last_event_at.max(voterless_at) + exclusion
         };
         let (best_region, best_ms) = (0..self.cluster.get_region_count())
             .filter(|region| is_eligible(*region))

@@ -100,8 +100,10 @@ impl Takeover {
         }
     }
 
-    pub fn enter_term(&mut self, now: Duration) {
-        (self.heard_at, self.certified_range, self.challenge) = (now, 0, None);
+    pub fn enter_term(&mut self, context: &Context) {
+        // The proposer may enter the term later than this node.
+        self.heard_at = context.now + context.delay_bound;
+        (self.certified_range, self.challenge) = (0, None);
     }
 
     pub fn enter_range(&mut self, context: &mut Context, range: u32) {

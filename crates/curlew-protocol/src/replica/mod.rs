@@ -364,7 +364,11 @@ impl Replica {
                     }
                     actions.push(action);
                 }
-                Effect::TermSynced(term) => self.pacemaker.record_synced_term(&self.context, term),
+                Effect::RangeSynced(start) => {
+                    if let Some(proposer) = &mut self.dissemination.proposer {
+                        proposer.synced_start = start;
+                    }
+                }
                 Effect::Send { to, message } => {
                     let peers = to & self.context.get_other_nodes();
                     (self.dissemination).route_message(&mut self.context, peers, &message, actions);

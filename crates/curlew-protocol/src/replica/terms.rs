@@ -10,6 +10,7 @@ use super::Replica;
 use crate::interface::Action;
 use crate::message::get_range;
 use crate::misbehavior::{Misbehavior, check_author};
+use crate::outbox::Effect;
 
 impl Replica {
     pub(super) fn handle_term_vote(
@@ -49,6 +50,9 @@ impl Replica {
         let parent = (proposer == context.node).then(|| context.get_range_start());
         self.dissemination.change_proposer(context, parent);
         self.mempool.enter_term(context, &self.safety);
+        if let Some(start) = parent {
+            context.outbox.push_after_sync(Effect::RangeSynced(start));
+        }
         self.follow_signed_range();
     }
 
@@ -70,15 +74,15 @@ impl Replica {
 
     /// Enters the range in which a quorum, or an earlier process of this node, has voted.
     pub(super) fn follow_signed_range(&mut self) {
-        let newest_height = self.safety.get_certificates().get_newest_height();
-        let (height, start) = (
-            newest_height.max(self.safety.get_signed_height()),
-            self.context.get_range_start(),
-        );
-        if (height.epoch, height.term) == (start.epoch, start.term)
-            && get_range(height) > get_range(start)
-        {
-            self.enter_range(get_range(height), false);
+        let term = (self.context.cluster.get_epoch(), self.context.get_term());
+        let [certified, signed] = [
+            self.safety.get_certificates().get_newest_height(),
+            self.safety.get_signed_height(),
+        ]
+        .map(|height| get_range(height) * u32::from((height.epoch, height.term) == term));
+        self.pacemaker.record_certified_range(certified);
+        if certified.max(signed) > self.context.get_range() {
+            self.enter_range(certified.max(signed), false);
         }
     }
 
@@ -137,6 +141,10 @@ impl Replica {
         }
         if let Some(proposer) = &mut self.dissemination.proposer {
             proposer.send_keep_alive(context);
+            let start = context.get_range_start();
+            self.safety
+                .skip_heights(&mut context.lend_to_safety(), start);
+            context.outbox.push_after_sync(Effect::RangeSynced(start));
         }
     }
 }

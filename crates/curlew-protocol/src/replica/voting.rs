@@ -202,9 +202,10 @@ impl Replica {
     /// Returns when the next proposal is due, if this node may propose.
     fn get_proposal_deadline(&self) -> Option<Duration> {
         let (proposer, intake) = (self.dissemination.proposer.as_ref()?, &self.mempool.intake);
-        (self.pacemaker.may_propose() && self.safety.may_sign() && !self.is_draining()).then(|| {
-            (proposer.pacing).get_deadline(intake.has_requests(), intake.is_proposal_full())
-        })
+        (proposer.synced_start == self.context.get_range_start()
+            && self.safety.may_sign()
+            && !self.is_draining())
+        .then(|| (proposer.pacing).get_deadline(intake.has_requests(), intake.is_proposal_full()))
     }
 
     pub(super) fn get_proposer_deadline(&self) -> Option<Duration> {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use curlew_protocol::message::Message;
-use curlew_protocol::tuning::SILENCE_TIMEOUT;
+use curlew_protocol::tuning::{DELTA, SILENCE_TIMEOUT};
 use curlew_protocol::{Refusal, Role, catch_up};
 use curlew_simulator::{Config, DiskFault, EpochChange, Fault, Simulator, build_update};
 use curlew_types::{NodeIndex, NodeSet};
@@ -302,7 +302,9 @@ fn replace_proposer_with_lost_disk_before_any_timeout() -> Result<()> {
         simulator.run_for(2 * SECOND)?;
         simulator.apply_fault(simulator.get_proposer_pair(), Fault::Kill)?;
         simulator.wait_until(TIMEOUT, |simulator| get_term(simulator) == next_term)?;
-        simulator.wait_until(SILENCE_TIMEOUT, |simulator| get_term(simulator) > next_term)?;
+        // The first message of a term has one more delay.
+        let timeout = SILENCE_TIMEOUT + DELTA;
+        simulator.wait_until(timeout, |simulator| get_term(simulator) > next_term)?;
     }
     Ok(())
 }

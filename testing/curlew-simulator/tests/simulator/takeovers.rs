@@ -1,5 +1,8 @@
 //! The standby continues the term of a silent proposer, and cannot displace a working one.
 
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -135,35 +138,54 @@ fn follow_no_claim_while_proposer_is_heard() -> Result<()> {
     Ok(())
 }
 
-/// The oracle fails on evidence against an honest node.
+/// The standby loses power around its first proposals, which reach no honest node.
 #[test]
-fn sign_no_range_twice_across_restart_of_standby() -> Result<()> {
-    let (mut simulator, [proposer, standby, ingress]) = start_with_standby(0)?;
-    let term = get_term(&simulator);
-    restart_nodes(
-        &mut simulator,
-        NodeSet::from_node(standby),
-        Fault::PowerLoss,
-    )?;
-    heal_and_converge(&mut simulator)?;
-    simulator.apply_fault(NodeSet::from_node(proposer), Fault::Kill)?;
-    let view = commit_update(&mut simulator, ingress, COMMIT_TIMEOUT)?;
-    assert!(view.get_height().term > term);
-    heal_and_converge(&mut simulator).map(drop)
+fn sign_no_height_twice_across_restart_of_standby() -> Result<()> {
+    for delay_ms in [0, 1, 2, 5, 20] {
+        let (mut simulator, [proposer, standby, ingress]) = start_with_standby(0)?;
+        let (term, is_hidden) = (get_term(&simulator), Rc::new(Cell::new(true)));
+        let signed = Rc::new(RefCell::new(BTreeMap::new()));
+        let (filter_is_hidden, filter_signed) = (is_hidden.clone(), signed.clone());
+        simulator.set_message_filter(move |from, to, message| {
+            if let Message::Proposal(proposal) = message {
+                let (mut signed, header) = (filter_signed.borrow_mut(), proposal.signed.header);
+                assert_eq!(*signed.entry(header.height).or_insert(header), header);
+            }
+            (!filter_is_hidden.get() || ![from, to].contains(&standby)).then_some(Duration::ZERO)
+        });
+        simulator.wait_until(SECOND, |simulator| {
+            !list_followers(simulator, standby).is_empty()
+        })?;
+        simulator.run_for(Duration::from_millis(delay_ms))?;
+        restart_nodes(
+            &mut simulator,
+            NodeSet::from_node(standby),
+            Fault::PowerLoss,
+        )?;
+        is_hidden.set(false);
+        simulator.run_for(10 * SECOND)?;
+        simulator.apply_fault(NodeSet::from_node(proposer), Fault::Kill)?;
+        let view = commit_update(&mut simulator, ingress, SECOND / 2)?;
+        assert_eq!(view.get_height().term, term, "delay_ms {delay_ms}");
+    }
+    Ok(())
 }
 
 #[test]
-fn pass_fence_of_restarted_proposer_in_range_of_standby() -> Result<()> {
-    let (mut simulator, [proposer, standby, _]) = start_with_standby(0)?;
+fn keep_term_while_both_nodes_crash_in_turn() -> Result<()> {
+    let (mut simulator, [.., ingress]) = start_with_standby(0)?;
     let term = get_term(&simulator);
-    restart_nodes(
-        &mut simulator,
-        NodeSet::from_node(proposer),
-        Fault::PowerLoss,
-    )?;
-    heal_and_converge(&mut simulator)?;
-    assert_eq!(list_followers(&simulator, standby).len(), 16);
-    assert_eq!(get_term(&simulator), term);
+    for expected_range in 1..=4 {
+        let (_, proposer) = simulator.get_term_and_proposer().context("no proposer")?;
+        restart_nodes(
+            &mut simulator,
+            NodeSet::from_node(proposer),
+            Fault::PowerLoss,
+        )?;
+        let height = commit_update(&mut simulator, ingress, SECOND / 2)?.get_height();
+        assert_eq!((height.term, get_range(height)), (term, expected_range));
+        heal_and_converge(&mut simulator)?;
+    }
     Ok(())
 }
 

@@ -14,6 +14,8 @@ use crate::message::{Message, is_direct_height};
 use crate::tuning::{KEEP_ALIVE_INTERVAL, count_host_nodes, get_min_tick};
 
 pub(crate) struct Proposer {
+    /// The start of the last range whose entry is durable.
+    pub synced_start: Height,
     /// Height of the last proposal, or of the table on which the first one builds.
     height: Height,
     host_node_count: usize,
@@ -30,6 +32,7 @@ impl Proposer {
         let mut aggregators = Aggregators::new(context.cluster.clone(), inherited - former);
         (former.iter()).for_each(|node| aggregators.record_failure(node, context.now));
         Self {
+            synced_start: Height::default(),
             height,
             host_node_count: count_host_nodes(&context.cluster),
             keep_alive_at: context.now,

@@ -18,12 +18,14 @@ const fn multiply_delta(factor: f64) -> Duration {
 pub const POLL_INTERVAL: Duration = multiply_delta(0.25);
 
 /// The proposer sends every node a direct proposal or a keep-alive at least this often.
-pub const KEEP_ALIVE_INTERVAL: Duration = DELTA;
+pub const KEEP_ALIVE_INTERVAL: Duration = multiply_delta(0.5);
+/// Interval between the proposals that bypass the aggregators.
+pub const DIRECT_INTERVAL: Duration = DELTA;
 /// Interval between proposals without requests, which keep the certified age fresh. A node also
 /// verifies a certificate that no request waits for only this often.
 pub const IDLE_INTERVAL: Duration = multiply_delta(2.5);
 /// After this long without a message from the proposer, the standby takes over. The other nodes
-/// follow it after three quarters of that. The proposer sends something every half `KEEP_ALIVE_INTERVAL`.
+/// follow it after three quarters of that.
 pub const TAKEOVER_TIMEOUT: Duration = multiply_delta(0.8);
 /// After this long without a message from the proposer, a node complains and bypasses the link.
 pub const SILENCE_TIMEOUT: Duration = multiply_delta(1.5);

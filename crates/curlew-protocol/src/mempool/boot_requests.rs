@@ -13,7 +13,7 @@ use curlew_types::{
 use crate::context::Context;
 use crate::message::Message;
 use crate::misbehavior::{Misbehavior, check_format};
-use crate::tuning::{KEEP_ALIVE_INTERVAL, LAG_TIMEOUT, OVERDUE_TIMEOUT, RETRY_TIMEOUT};
+use crate::tuning::{DIRECT_INTERVAL, LAG_TIMEOUT, OVERDUE_TIMEOUT, RETRY_TIMEOUT};
 
 /// A late tick goes to all nodes, which costs each a signature check. Ticks are frequent and not
 /// urgent, so that waits until ordinary latency cannot be the cause.
@@ -205,7 +205,7 @@ impl BootRequests {
         if now < self.next_proposal_at || self.queued.is_empty() {
             return Vec::new();
         }
-        self.next_proposal_at = now + KEEP_ALIVE_INTERVAL;
+        self.next_proposal_at = now + DIRECT_INTERVAL;
         std::mem::take(&mut self.queued).into_values().collect()
     }
 

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use curlew_protocol::message::{Message, get_range};
-use curlew_protocol::tuning::{KEEP_ALIVE_INTERVAL, RETENTION_TIMEOUT};
+use curlew_protocol::tuning::{DIRECT_INTERVAL, RETENTION_TIMEOUT};
 use curlew_types::{Header, Height, NodeIndex, NodeSet};
 
 use super::forgery::sign_proposal;
@@ -49,7 +49,7 @@ impl Attack for PrivateProposals {
         let Some(certificate) = &template.certificate else {
             return;
         };
-        self.next_proposal_at = context.now + KEEP_ALIVE_INTERVAL;
+        self.next_proposal_at = context.now + DIRECT_INTERVAL;
         if context.now >= self.next_restart_at {
             self.next_restart_at = context.now + RETENTION_TIMEOUT;
             self.tip_heights.clear();

@@ -11,7 +11,7 @@ use self::aggregators::Aggregators;
 use self::pacing::Pacing;
 use crate::context::Context;
 use crate::message::{Message, is_direct_height};
-use crate::tuning::{KEEP_ALIVE_INTERVAL, count_host_nodes, get_min_tick};
+use crate::tuning::{DIRECT_INTERVAL, KEEP_ALIVE_INTERVAL, count_host_nodes, get_min_tick};
 
 pub(crate) struct Proposer {
     /// The start of the last range whose entry is durable.
@@ -57,7 +57,7 @@ impl Proposer {
     }
 
     pub fn send_keep_alive(&mut self, context: &mut Context) {
-        self.keep_alive_at = context.now + KEEP_ALIVE_INTERVAL / 2;
+        self.keep_alive_at = context.now + KEEP_ALIVE_INTERVAL;
         let (term, range) = (context.get_term(), context.get_range());
         (context.outbox).multicast(
             context.get_other_nodes(),
@@ -65,7 +65,7 @@ impl Proposer {
         );
     }
 
-    /// Returns the height for the next proposal: a direct one once per `KEEP_ALIVE_INTERVAL`.
+    /// Returns the height for the next proposal: a direct one once per `DIRECT_INTERVAL`.
     /// An empty one is always direct, since a region would notice its loss only after `IDLE_INTERVAL`.
     pub fn allocate_height(&mut self, context: &Context, cost: usize) -> Height {
         let now = context.now;
@@ -77,11 +77,11 @@ impl Proposer {
             self.height.sequence += 1;
         }
         if is_direct {
-            let tick = self.pacing.get_tick().min(KEEP_ALIVE_INTERVAL / 2);
-            self.keep_alive_at = now + KEEP_ALIVE_INTERVAL / 2;
+            let tick = self.pacing.get_tick().min(DIRECT_INTERVAL / 2);
+            self.keep_alive_at = now + KEEP_ALIVE_INTERVAL;
             // The first batch after an idle period is direct too, since no proposal may follow it soon.
             if has_requests {
-                self.next_direct_at = now + KEEP_ALIVE_INTERVAL - tick / 2;
+                self.next_direct_at = now + DIRECT_INTERVAL - tick / 2;
             }
         }
         self.pacing

@@ -10,7 +10,7 @@ use std::time::Duration;
 use curlew_types::Height;
 
 use crate::tuning::{
-    HOLD_INTERVAL, IDLE_INTERVAL, KEEP_ALIVE_INTERVAL, MAX_LOAD_TICK, RETRY_TIMEOUT,
+    DIRECT_INTERVAL, HOLD_INTERVAL, IDLE_INTERVAL, MAX_LOAD_TICK, RETRY_TIMEOUT,
     TICK_PER_HOST_COST_RATE,
 };
 
@@ -63,7 +63,7 @@ impl Pacing {
             _ if is_full => self.cluster_tick,
             _ if !has_requests && self.uncertified.is_empty() => IDLE_INTERVAL,
             // Only a further proposal bypasses or replaces a failed aggregator.
-            _ if !has_requests => KEEP_ALIVE_INTERVAL,
+            _ if !has_requests => DIRECT_INTERVAL,
             Some(deadline) if self.tick == self.min_tick => {
                 self.clamp_interval((deadline + self.batching_delay).saturating_sub(proposed_at))
             }
@@ -100,7 +100,7 @@ impl Pacing {
         let load_tick = TICK_PER_HOST_COST_RATE.mul_f64(self.host_cost_rate);
         self.min_tick = load_tick.min(MAX_LOAD_TICK).max(self.cluster_tick);
         if now < self.congested_until {
-            self.min_tick = self.min_tick.max(KEEP_ALIVE_INTERVAL / 2);
+            self.min_tick = self.min_tick.max(DIRECT_INTERVAL / 2);
         }
         self.proposed_at = Some(now);
         self.batching_delay = (self.batching_delay + self.tick / BATCHING_GAIN_DIVISOR)
@@ -110,8 +110,7 @@ impl Pacing {
         self.uncertified
             .extend((host_cost > 0).then_some((height, now)));
         let age = (self.uncertified.front()).map_or(Duration::ZERO, |(_, sent_at)| now - *sent_at);
-        self.tick =
-            (self.min_tick + age.saturating_sub(RETRY_TIMEOUT) * 2).min(KEEP_ALIVE_INTERVAL);
+        self.tick = (self.min_tick + age.saturating_sub(RETRY_TIMEOUT) * 2).min(DIRECT_INTERVAL);
     }
 
     pub fn record_certificate(&mut self, height: Height) {

@@ -43,6 +43,7 @@ pub(super) struct Forwarder {
     /// Gives a new proposer time to reopen the windows, and more after each repeated change.
     term_hold: HoldTimer,
     term_entered_at: Duration,
+    next_restart_at: Duration,
 }
 
 impl Forwarder {
@@ -59,6 +60,7 @@ impl Forwarder {
             bypassed: RecentSum::new(HOLD_INTERVAL),
             term_hold: HoldTimer::default(),
             term_entered_at: Duration::ZERO,
+            next_restart_at: Duration::ZERO,
         }
     }
 
@@ -200,9 +202,13 @@ impl Forwarder {
             && self.small.get_sum() >= MIN_SAMPLE_BYTES
     }
 
-    /// Gives the standby, which has copies of the unproposed forwards, its own time for them.
+    /// Gives the standby, which has copies of the unproposed forwards, its own time for them. That
+    /// happens once per `HOLD_INTERVAL`, since a faulty proposer can move the role all the time.
     pub fn restart_timers(&mut self, now: Duration) {
-        (self.unproposed.iter_mut()).for_each(|forward| forward.sent_at = now);
+        if now >= self.next_restart_at {
+            self.next_restart_at = now + HOLD_INTERVAL;
+            (self.unproposed.iter_mut()).for_each(|forward| forward.sent_at = now);
+        }
     }
 
     /// The backlog of an outage is no fault of the proposer.

@@ -138,6 +138,30 @@ fn follow_no_claim_while_proposer_is_heard() -> Result<()> {
     Ok(())
 }
 
+#[test]
+fn use_lane_although_faulty_proposer_keeps_moving_role() -> Result<()> {
+    let (mut simulator, [proposer, standby, ingress]) = start_with_standby(0)?;
+    simulator.mark_faulty(proposer)?;
+    simulator.mark_faulty(standby)?;
+    simulator.set_message_filter(|_, _, message| {
+        (!matches!(message, Message::Forward(_) | Message::Envelope(_))).then_some(Duration::ZERO)
+    });
+    let (term, request) = (
+        get_term(&simulator),
+        simulator.sign_updates(&[build_update(0, 1, Some(1))])?,
+    );
+    simulator.submit_request(ingress, &request);
+    for range in 1..=25 {
+        let message = Message::KeepAlive { term, range };
+        simulator.inject_message(proposer, NodeSet::from_node(ingress), &message)?;
+        simulator.run_for(Duration::from_millis(20))?;
+    }
+    let counters = get_counters(&simulator, ingress);
+    assert!(counters.takeover_count >= 10, "the attack is too weak");
+    assert_eq!(counters.announced_request_count, 1);
+    Ok(())
+}
+
 /// The standby loses power around its first proposals, which reach no honest node.
 #[test]
 fn sign_no_height_twice_across_restart_of_standby() -> Result<()> {

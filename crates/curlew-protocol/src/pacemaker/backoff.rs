@@ -27,8 +27,9 @@ impl DelayBound {
     pub fn get_duration(&self) -> Duration {
         // Leaves a tenth for processing, as `DELTA` does on a link of 180 ms.
         let measured = self.quorum_round_trip / 2 * 10 / 9;
-        DELTA.max(measured)
-            * 2_u32.saturating_pow(self.failed_term_count / FAILED_TERMS_PER_DOUBLING)
+        // The first failures are more likely a run of faulty proposers, which must not gain time.
+        let exponent = (self.failed_term_count / FAILED_TERMS_PER_DOUBLING).saturating_sub(1);
+        DELTA.max(measured) * 2_u32.saturating_pow(exponent)
     }
 
     pub fn record_term_entry(&mut self, has_failed: bool) {
@@ -71,9 +72,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn double_after_every_third_failure_and_halve_with_progress() {
+    fn double_after_every_third_failure_from_sixth_and_halve_with_progress() {
         let mut bound = DelayBound::default();
-        for expected_factor in [1, 1, 2, 2, 2, 4, 4] {
+        for expected_factor in [1, 1, 1, 1, 1, 2, 2, 2, 4, 4] {
             bound.record_term_entry(true);
             assert_eq!(bound.get_duration(), DELTA * expected_factor);
         }

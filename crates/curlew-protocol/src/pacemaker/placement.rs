@@ -52,7 +52,7 @@ pub(crate) struct Placement {
     next_evaluation_at: Duration,
     moves: Backoff,
     failures: Vec<Backoff>,
-    /// When each region last had no voter. Its exclusion after a failure runs from then.
+    /// When each region last had no voter. After a failure, it must have one for a while: a slow disk has fast syncs too.
     voterless_at: Vec<Duration>,
 }
 
@@ -184,7 +184,7 @@ impl Placement {
         let is_eligible = |region: RegionIndex| {
             let (failure, voterless_at) = (self.failures[region], self.voterless_at[region]);
             let exclusion = EXCLUSION_INTERVAL * ((1 << failure.event_count) / 2);
-            context.now > failure.last_event_at.max(voterless_at) + exclusion
+            context.now > (failure.last_event_at + exclusion).max(voterless_at + exclusion / 6)
         };
         let (best_region, best_ms) = (0..self.cluster.get_region_count())
             .filter(|region| is_eligible(*region))

@@ -234,7 +234,8 @@ impl Pacemaker {
             Some("the proposer has a slow disk or is catching up")
         } else if has_expired(Some(heard_at), SILENCE_TIMEOUT) {
             Some(SILENCE_COMPLAINT)
-        } else if context.now >= self.restarted_at.max(heard_at) + SILENCE_TIMEOUT
+        } else if (self.progress_at.is_none()
+            || context.now >= self.restarted_at.max(heard_at) + SILENCE_TIMEOUT)
             && !(links.get_reachable() - links.get_restarting_peers() - links.get_blocked_peers())
                 .contains(proposer)
         {

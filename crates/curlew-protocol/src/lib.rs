@@ -6,7 +6,8 @@
 //! | Component | Owns |
 //! | --- | --- |
 //! | `mempool` | Admission, forwarding, lanes, and the verification of batches |
-//! | `dissemination` | Proposals, aggregation, certificates and links |
+//! | `dissemination` | Proposals, aggregation and certificates |
+//! | `links` | The peers' states and round trips, and paths around cut links |
 //! | `pacemaker` | Timeouts, complaints, terms and the proposer's region |
 //!
 //! `replica` routes between them and [`curlew_safety`], which holds every condition of a vote. A fault
@@ -17,6 +18,7 @@ mod context;
 mod dissemination;
 mod hold_timer;
 mod interface;
+mod links;
 mod mempool;
 pub mod message;
 mod misbehavior;

@@ -10,6 +10,7 @@ use super::Dissemination;
 use super::proposals::{build_message, send_bodies};
 use crate::context::Context;
 use crate::interface::MAX_MESSAGE_BYTES;
+use crate::links::Links;
 use crate::mempool::BatchStore;
 use crate::message::{BatchId, Fetch, MAX_LIST_LENGTH, Message};
 use crate::misbehavior::{Misbehavior, check_format};
@@ -30,6 +31,7 @@ impl Dissemination {
         &mut self,
         context: &mut Context,
         safety: &Safety,
+        links: &Links,
         store: &mut BatchStore,
     ) {
         let (now, fetcher) = (context.now, &mut self.fetcher);
@@ -46,7 +48,7 @@ impl Dissemination {
         if std::mem::replace(&mut fetcher.first_missing, first_missing) != first_missing {
             fetcher.unchanged_since = now;
         } else if missing_since.is_some()
-            && let Some(peer) = (context.get_region_peers() & self.links.get_peers())
+            && let Some(peer) = (context.get_region_peers() & links.get_peers())
                 .iter()
                 .choose(&mut context.rng)
         {
@@ -59,7 +61,7 @@ impl Dissemination {
         });
         // Even an empty fetch around a cut link tells the proposer to answer on such a path.
         if now >= fetcher.next_proposer_fetch_at
-            && (is_late || self.links.needs_bypass(context, proposer))
+            && (is_late || links.needs_bypass(context, proposer))
         {
             fetcher.next_proposer_fetch_at = now + context.scale_timeout(RETRY_TIMEOUT);
             let newest = self.proposals.get_newest();
@@ -79,6 +81,12 @@ impl Dissemination {
             }
             context.outbox.send(proposer, Message::Fetch(fetch));
         }
+    }
+
+    /// Allows each of `peers` one more fetch of each proposal and batch.
+    pub fn renew_fetches(&mut self, store: &mut BatchStore, peers: NodeSet) {
+        store.renew_fetches(peers);
+        self.proposals.renew_fetches(peers);
     }
 
     /// Answers region peers and the proposer. As the proposer, answers the nodes that it supplies.

@@ -4,67 +4,55 @@
 //! proposer that no faulty node is on.
 
 mod aggregation;
+mod building;
 mod fetching;
-mod links;
 mod proposal_store;
 mod proposals;
 mod proposer;
-mod routing;
+mod proposing;
 mod votes;
 
 use std::time::Duration;
 
 use curlew_safety::Safety;
 use curlew_scheduling::TokenBucket;
-use curlew_types::{Height, NodeSet};
+use curlew_types::{Header, Height, NodeSet};
 
 use self::aggregation::Aggregation;
+use self::building::Builder;
 use self::fetching::Fetcher;
-pub(crate) use self::links::Links;
 use self::proposal_store::{MAX_PROPOSAL_COUNT, ProposalStore};
 use self::proposer::Proposer;
-pub(crate) use self::routing::Delivery;
 pub(crate) use self::votes::get_vote_recipients;
 use crate::context::Context;
-use crate::recent_ids::RecentIds;
-use crate::tuning::{get_min_tick, get_repair_rate};
+use crate::tuning::{LAG_TIMEOUT, get_min_tick};
 
 pub(crate) struct Dissemination {
-    pub links: Links,
-    pub proposals: ProposalStore,
-    pub aggregation: Aggregation,
+    proposals: ProposalStore,
+    builder: Builder,
+    aggregation: Aggregation,
     /// `Some` if this process has begun the current range.
-    pub proposer: Option<Proposer>,
+    proposer: Option<Proposer>,
     fetcher: Fetcher,
     /// Admits twice as many proposals as an honest proposer sends.
     proposal_rate: TokenBucket,
-    /// Limits the envelopes that this node forwards for each origin.
-    forwarding_buckets: Vec<TokenBucket>,
-    envelope_ids: RecentIds<()>,
     /// The highest proposal that names this node as aggregator.
     aggregated_height: Height,
     next_nack_at: Duration,
 }
 
 impl Dissemination {
-    pub fn new(context: &mut Context) -> Self {
-        let cluster = context.cluster.clone();
-        let proposals_per_second = 2.0 / get_min_tick(&cluster).as_secs_f64();
-        let forwarding_rate = 4 * get_repair_rate(&cluster);
+    pub fn new(context: &Context) -> Self {
+        let proposals_per_second = 2.0 / get_min_tick(&context.cluster).as_secs_f64();
         Self {
-            links: Links::new(cluster.clone(), context.node, context.now, &mut context.rng),
             proposals: ProposalStore::default(),
+            builder: Builder::new(),
+            aggregation: Aggregation::new(context.cluster.clone(), context.node),
             proposer: None,
             fetcher: Fetcher::default(),
             proposal_rate: TokenBucket::new(proposals_per_second as usize, MAX_PROPOSAL_COUNT),
-            forwarding_buckets: vec![
-                TokenBucket::new(forwarding_rate, forwarding_rate);
-                cluster.get_node_count()
-            ],
-            envelope_ids: RecentIds::new(routing::ENVELOPE_ID_COUNT),
             aggregated_height: Height::default(),
             next_nack_at: Duration::ZERO,
-            aggregation: Aggregation::new(cluster, context.node),
         }
     }
 
@@ -78,23 +66,49 @@ impl Dissemination {
         self.next_nack_at = context.now;
     }
 
-    /// Returns the height of the highest stored proposal.
-    pub fn get_newest_height(&self) -> Height {
-        (self.proposals.get_newest())
-            .map_or(Height::default(), |stored| stored.signed.header.height)
+    /// Returns the header of the highest stored proposal, and its arrival.
+    pub fn get_newest(&self) -> Option<(Header, Duration)> {
+        (self.proposals.get_newest()).map(|stored| (stored.signed.header, stored.received_at))
     }
 
-    /// Returns when that proposal arrived.
-    pub fn get_newest_arrival(&self) -> Duration {
-        (self.proposals.get_newest()).map_or(Duration::ZERO, |stored| stored.received_at)
+    pub fn get_newest_height(&self) -> Option<Height> {
+        self.get_newest().map(|(header, _)| header.height)
     }
 
-    pub fn poll(&mut self, context: &Context, safety: &Safety) {
-        self.proposals
-            .remove_expired(context, safety.get_decided().get_height());
+    pub fn has_proposal(&self, header: &Header) -> bool {
+        (self.proposals.get(header.height)).is_some_and(|stored| stored.signed.header == *header)
+    }
+
+    pub fn remove_proposals_above(&mut self, height: Height) {
+        self.proposals.remove_above(height);
+    }
+
+    /// See [`crate::Status::timestamp_lag`].
+    pub fn measure_timestamp_lag(&self, context: &Context) -> Duration {
+        self.get_newest()
+            .map_or(Duration::ZERO, |(header, received_at)| {
+                let age_us = context.unix_us.saturating_sub(header.timestamp_us);
+                let max_delay = context.now - received_at + context.scale_timeout(LAG_TIMEOUT);
+                Duration::from_micros(age_us).saturating_sub(max_delay)
+            })
+    }
+
+    /// Returns the lowest height whose certificate a node expects from this aggregator.
+    pub fn get_awaited_height(&self) -> Option<Height> {
+        self.aggregation.get_awaited_height()
+    }
+
+    /// Returns when a proposal can be built, or [`Self::poll_aggregation`] is due.
+    pub fn get_deadline(&self) -> Option<Duration> {
+        (self.has_backlog().then_some(Duration::ZERO)).or(self.aggregation.get_deadline())
+    }
+
+    pub fn poll_aggregation(&mut self, now: Duration) {
+        self.aggregation.poll(now);
+    }
+
+    pub fn remove_expired(&mut self, context: &Context, safety: &Safety) {
+        (self.proposals).remove_expired(context, safety.get_decided().get_height());
         (self.aggregation).remove_finished(context, safety.get_certificates().get_newest_height());
-        if let Some(proposer) = context.get_proposer().filter(|node| *node != context.node) {
-            self.links.monitor_peer(proposer, context.now);
-        }
     }
 }

@@ -11,7 +11,7 @@ use crate::context::Context;
 use crate::mempool::{Batch, BatchStore, Unusable};
 use crate::message::{BatchId, Fetch, MAX_LIST_LENGTH, is_direct_height};
 use crate::outbox::Transmissions;
-use crate::tuning::{LAG_TIMEOUT, RETENTION_TIMEOUT};
+use crate::tuning::RETENTION_TIMEOUT;
 
 /// Upper bound on the store. The lowest heights are evicted first.
 pub(super) const MAX_PROPOSAL_COUNT: usize = 1024;
@@ -38,15 +38,6 @@ impl ProposalStore {
 
     pub fn get_newest(&self) -> Option<&StoredProposal> {
         self.0.values().next_back()
-    }
-
-    /// See [`crate::Status::timestamp_lag`].
-    pub fn measure_timestamp_lag(&self, context: &Context) -> Duration {
-        self.get_newest().map_or(Duration::ZERO, |stored| {
-            let age_us = (context.unix_us).saturating_sub(stored.signed.header.timestamp_us);
-            let max_delay = context.now - stored.received_at + context.scale_timeout(LAG_TIMEOUT);
-            Duration::from_micros(age_us).saturating_sub(max_delay)
-        })
     }
 
     pub fn renew_fetches(&mut self, peers: NodeSet) {

@@ -8,6 +8,7 @@ use curlew_types::{
 use super::Dissemination;
 use super::proposal_store::StoredProposal;
 use crate::context::Context;
+use crate::links::Links;
 use crate::mempool::{Batch, BatchStore};
 use crate::message::{
     BatchBody, BatchId, MAX_LIST_LENGTH, Message, Proposal, get_range, is_direct_height,
@@ -107,12 +108,13 @@ impl Dissemination {
         &mut self,
         context: &mut Context,
         safety: &Safety,
+        links: &Links,
         store: &mut BatchStore,
         (header, parent): (Header, Height),
         batches: &[Batch],
     ) -> Option<SignedProposal> {
         let selection = &mut self.proposer.as_mut()?.aggregators;
-        let aggregators = selection.assign_aggregators(context, &self.links, header.height);
+        let aggregators = selection.assign_aggregators(context, links, header.height);
         let (recipients, suppliers) = (selection.get_recipients(), selection.get_suppliers());
         let batch_ids: Vec<_> = batches.iter().map(Batch::get_id).collect();
         let batch_hash = compute_batch_hash(batch_ids.iter().copied());

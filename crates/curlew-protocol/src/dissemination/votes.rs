@@ -105,6 +105,7 @@ impl Dissemination {
     /// Executes what the aggregation has produced, and returns the certificates.
     pub fn take_aggregated_certificates(&mut self, context: &mut Context) -> Vec<Certificate> {
         let mut certificates = Vec::new();
+        context.counters.bls_verification_count += self.aggregation.take_verification_count();
         for output in self.aggregation.take_outputs() {
             match output {
                 aggregation::Output::Partial { to, partial } => {

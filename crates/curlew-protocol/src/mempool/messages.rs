@@ -1,13 +1,14 @@
 //! The messages that carry or name requests.
 
 use curlew_safety::ProposalChain;
-use curlew_types::{NodeIndex, NodeSet, WireRequest};
+use curlew_types::NodeIndex;
 
 use super::Mempool;
 use super::queue::Class;
 use crate::context::Context;
 use crate::interface::Action;
-use crate::message::{BatchBody, BatchId, Fetch, LaneFetch, MAX_LIST_LENGTH, Message, Nack};
+use crate::links::Links;
+use crate::message::{BatchBody, BatchId, Fetch, MAX_LIST_LENGTH, Message, Nack};
 use crate::misbehavior::{Misbehavior, check_format};
 use crate::tuning::MAX_BATCH_BYTES;
 
@@ -20,7 +21,7 @@ impl Mempool {
                 && self.intake.is_window_nearly_full(queued_bytes))
     }
 
-    pub fn handle_forward(&mut self, context: &Context, sender: NodeIndex, body: BatchBody) {
+    pub(super) fn handle_forward(&mut self, context: &Context, sender: NodeIndex, body: BatchBody) {
         if context.get_standby() == Some(context.node) {
             self.forward_copies.push_copy(sender, body, context.now);
         } else if self.is_proposing
@@ -31,27 +32,52 @@ impl Mempool {
         }
     }
 
-    /// `peers` are the nodes whose direct links are up.
-    pub fn serve_lane_fetch(
+    /// Handles a forward, boot requests or a message about lanes.
+    pub fn handle_message(
         &mut self,
         context: &mut Context,
-        peers: NodeSet,
+        chain: &ProposalChain,
+        links: &Links,
         sender: NodeIndex,
-        fetch: &LaneFetch,
-    ) {
-        if fetch.owner != context.node || self.writer.try_subscribe(context, sender, peers) {
-            (self.lanes).serve_fetch(context, &self.store, sender, fetch);
+        message: Message,
+    ) -> Result<(), Misbehavior> {
+        let (lanes, store) = (&mut self.lanes, &mut self.store);
+        match message {
+            Message::Forward(body) => self.handle_forward(context, sender, body),
+            Message::BootRequests(requests) => {
+                (self.boot_requests).handle_requests(context, chain, sender, requests)?
+            }
+            Message::LaneBatch {
+                header,
+                body,
+                is_for_region,
+            } => lanes.handle_batch(context, store, sender, (header, body), is_for_region)?,
+            Message::LaneHeaders(headers) => {
+                lanes.handle_headers(context, store, sender, &headers)?
+            }
+            Message::LaneReport(report) => lanes.handle_report(context, store, sender, &report)?,
+            Message::LaneFetch(fetch) => {
+                if fetch.owner != context.node
+                    || self
+                        .writer
+                        .try_subscribe(context, sender, links.get_peers())
+                {
+                    lanes.serve_fetch(context, store, sender, &fetch);
+                }
+            }
+            Message::LaneFork(fork) => lanes.handle_fork(context, store, fork)?,
+            _ => unreachable!("another component handles {message:?}"),
         }
+        Ok(())
     }
 
-    pub fn handle_boot_requests(
-        &mut self,
-        context: &Context,
-        chain: &ProposalChain,
-        sender: NodeIndex,
-        requests: Vec<WireRequest>,
-    ) -> Result<(), Misbehavior> {
-        (self.boot_requests).handle_requests(context, chain, sender, requests)
+    /// Sends `peer`, which fetches the batches `ids`, their lanes' headers.
+    pub fn send_lane_headers(&self, context: &mut Context, peer: NodeIndex, ids: &[BatchId]) {
+        self.lanes.send_headers(context, &self.store, peer, ids);
+    }
+
+    pub fn handle_connection(&mut self, context: &mut Context, peer: NodeIndex) {
+        self.lanes.handle_connection(context, peer);
     }
 
     pub fn handle_nack(

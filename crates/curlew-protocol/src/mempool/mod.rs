@@ -11,10 +11,10 @@ mod ingress;
 mod intake;
 mod lanes;
 mod messages;
+mod proposing;
 mod queue;
 mod rate_limits;
 mod retrieval;
-mod standby;
 mod store;
 mod throttle;
 mod tracker;
@@ -24,7 +24,7 @@ mod window;
 use std::time::Duration;
 
 pub(crate) use curlew_safety::Batch;
-use curlew_safety::{ProposalChain, Safety};
+use curlew_safety::{ProposalChain, RateLimitState, Safety};
 use curlew_table::Table;
 use curlew_types::{Change, Cluster, Height, NodeIndex, NodeSet, Request};
 
@@ -35,18 +35,18 @@ use self::forwarder::Forwarder;
 use self::ingress::Ingress;
 use self::intake::{Intake, Limits};
 use self::lanes::{LaneWriter, Lanes, Stage};
+use self::proposing::ForwardCopies;
 use self::queue::VerificationQueue;
 pub(crate) use self::rate_limits::DeficitReport;
 use self::rate_limits::RateLimits;
 use self::retrieval::Retrieval;
-use self::standby::ForwardCopies;
 pub(crate) use self::store::{BatchStore, Unusable};
 use self::throttle::Throttle;
 use self::verification::{Origin, Source, Verifier};
 pub use self::verification::{VerificationJob, VerificationOutput};
 use self::window::DecidedRate;
 use crate::context::Context;
-use crate::dissemination::Links;
+use crate::links::Links;
 use crate::recent_ids::RecentIds;
 use crate::tuning::{
     DECISION_TIMEOUT, EFFICIENT_BATCH_BYTES, LAG_TIMEOUT, OVERDUE_TIMEOUT, PEAK_BYTES_PER_SECOND,
@@ -57,11 +57,11 @@ use crate::tuning::{
 const PROPOSED_ID_COUNT: usize = 14_000;
 
 pub(crate) struct Mempool {
-    pub store: BatchStore,
+    store: BatchStore,
     /// Empty unless this node is the proposer.
-    pub intake: Intake,
-    pub lanes: Lanes,
-    pub rate_limits: RateLimits,
+    intake: Intake,
+    lanes: Lanes,
+    rate_limits: RateLimits,
     /// This node is the proposer of a term that it entered since it started.
     is_proposing: bool,
     /// This node has begun a term as the proposer, and has adopted no view since.
@@ -204,6 +204,32 @@ impl Mempool {
 
     pub fn submit_boot_request(&mut self, context: &mut Context, request: Request) {
         self.boot_requests.submit_request(context, request);
+    }
+
+    /// Lends the batches to the component that moves and builds the proposals.
+    pub fn lend_store(&mut self) -> &mut BatchStore {
+        &mut self.store
+    }
+
+    /// Returns whether a batch that a quorum has reported is undecided for longer than usual.
+    pub fn is_lagging(&self, context: &Context) -> bool {
+        self.lanes.lags_by(context, LAG_TIMEOUT)
+    }
+
+    pub fn get_rate_limit_state(&self, context: &Context) -> RateLimitState {
+        self.rate_limits.get_state(context)
+    }
+
+    pub fn restore_rate_limits(&mut self, context: &Context, state: &RateLimitState) {
+        self.rate_limits.restore_state(context, state);
+    }
+
+    pub fn persist_rate_limits(&mut self, context: &mut Context) {
+        self.rate_limits.persist_state(context);
+    }
+
+    pub fn record_deficits(&mut self, peer: NodeIndex, report: DeficitReport) {
+        self.rate_limits.record_report(peer, report);
     }
 
     pub fn remove_peer(&mut self, peer: NodeIndex) {

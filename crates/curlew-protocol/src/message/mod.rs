@@ -134,8 +134,6 @@ pub struct Heartbeat {
     pub non_voting_reason: Option<NonVotingReason>,
     /// The sender's disk hangs or it is far behind, so it cannot vote at all, whichever node proposes.
     pub is_blocked: bool,
-    /// The sender is about to exit, and gives up its roles as proposer and aggregator.
-    pub is_stopping: bool,
     /// Empty unless the heartbeat echoes a probe, which dates it.
     pub deficits: Deficits,
 }

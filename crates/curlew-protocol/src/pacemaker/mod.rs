@@ -17,7 +17,7 @@ use self::placement::Placement;
 use self::takeover::Takeover;
 use crate::LogRecord;
 use crate::context::{Context, Term};
-use crate::dissemination::Links;
+use crate::links::Links;
 use crate::message::Message;
 use crate::outbox::Effect;
 use crate::tuning::{
@@ -47,7 +47,7 @@ pub(crate) struct Observations {
 }
 
 pub(crate) struct Pacemaker {
-    pub placement: Placement,
+    placement: Placement,
     elections: Elections,
     delay_bound: DelayBound,
     takeover: Takeover,
@@ -131,6 +131,19 @@ impl Pacemaker {
 
     pub fn enter_range(&mut self, context: &mut Context, range: u32) {
         self.takeover.enter_range(context, range);
+    }
+
+    pub fn get_preferred_term(&self) -> Option<u64> {
+        self.placement.get_preferred_term()
+    }
+
+    pub fn get_round_trips_ms(&self) -> Vec<Option<u16>> {
+        self.placement.get_round_trips_ms()
+    }
+
+    /// See [`Placement::get_slack`].
+    pub fn get_slack(&self, ingress: NodeIndex) -> Duration {
+        self.placement.get_slack(ingress)
     }
 
     pub fn list_own_votes(&self, context: &Context) -> Vec<TermVote> {

@@ -11,7 +11,7 @@ use std::time::Duration;
 use curlew_types::{Candidates, Cluster, NodeIndex, NodeSet, RegionIndex};
 
 use crate::context::Context;
-use crate::dissemination::Links;
+use crate::links::Links;
 use crate::tuning::{EXCLUSION_INTERVAL, HEARTBEAT_INTERVAL, HOLD_INTERVAL, MIN_PLACEMENT_GAIN};
 
 /// Moves and failures stop counting as recent after this long without another.

@@ -13,7 +13,7 @@ use crate::catch_up::{self, CatchUp};
 use crate::interface::{Action, Priority};
 use crate::message::Message;
 use crate::misbehavior::Misbehavior;
-use crate::tuning::{FIRST_PROGRESS_TIMEOUT, IDLE_INTERVAL, LAG_TIMEOUT, RETENTION_TIMEOUT};
+use crate::tuning::{FIRST_PROGRESS_TIMEOUT, IDLE_INTERVAL, RETENTION_TIMEOUT};
 
 impl Replica {
     /// Handles a certificate whose table `sender` is expected to hold.
@@ -49,7 +49,7 @@ impl Replica {
                 (is_stalled_at_fence || self.context.now >= self.next_verification_at)
                     .then(Height::default),
                 self.mempool.get_awaited_height(),
-                self.dissemination.aggregation.get_awaited_height(),
+                self.dissemination.get_awaited_height(),
             ];
             let due_height = awaited_heights.into_iter().flatten().min();
             let previous_height = self.safety.get_certificates().get_newest_height();
@@ -112,8 +112,7 @@ impl Replica {
         let (height, chain) = (certificate.get_height(), self.safety.get_chain());
         if chain.get_base_height() < height
             && height < chain.get_tip_height()
-            && (self.dissemination.proposals.get(height))
-                .is_some_and(|stored| stored.signed.header == *certificate.get_header())
+            && self.dissemination.has_proposal(certificate.get_header())
         {
             // A later term's chain has replaced this table. The stored proposals rebuild both.
             self.clear_chain();
@@ -166,9 +165,11 @@ impl Replica {
         let (context, certificates) = (&self.context, self.safety.get_certificates());
         let newest_height = certificates.get_newest_height();
         if let Some(&(_, behind_since)) = certificates.iter_unadopted().last() {
-            let is_outside_chain = !self.builder.has_backlog
-                && (newest_height <= self.safety.get_chain().get_tip_height()
-                    || context.now >= self.builder.built_at + LAG_TIMEOUT);
+            let is_outside_chain = (self.dissemination).is_outside_chain(
+                self.safety.get_chain(),
+                newest_height,
+                context.now,
+            );
             if is_outside_chain || context.now >= behind_since + FIRST_PROGRESS_TIMEOUT {
                 self.catch_up.request_height(newest_height);
             }
@@ -194,7 +195,7 @@ impl Replica {
     }
 
     pub(super) fn is_behind_honest_peer(&self) -> bool {
-        (self.dissemination.links).count_peers_above(self.safety.get_decided().get_height())
+        (self.links).count_peers_above(self.safety.get_decided().get_height())
             > self.context.cluster.get_max_faulty_count()
     }
 
@@ -215,7 +216,7 @@ impl Replica {
             height: decided.get_height(),
             table: decided.get_table(),
             view: decided.get_view(),
-            peers: self.dissemination.links.get_peers(),
+            peers: self.links.get_peers(),
             is_urgent: !self.pacemaker.is_progressing(&self.context),
         };
         for output in step(&mut self.catch_up, &state) {

@@ -17,23 +17,22 @@ use crate::Role;
 use crate::catch_up::CatchUp;
 use crate::context::Context;
 use crate::dissemination::Dissemination;
-use crate::interface::{
-    Action, Counters, Event, Now, PreviousEpoch, ReplicaConfig, StateMachine, Status,
-};
+use crate::interface::{Action, Event, Now, PreviousEpoch, ReplicaConfig, StateMachine, Status};
+use crate::links::Links;
 use crate::mempool::Mempool;
 use crate::outbox::Effect;
 use crate::pacemaker::{Observations, Pacemaker};
-use crate::tuning::{LAG_TIMEOUT, POLL_INTERVAL};
+use crate::tuning::POLL_INTERVAL;
 use crate::voting_ability::{NonVotingReason, SyncMonitor};
 
 pub struct Replica {
     context: Context,
     safety: Safety,
+    links: Links,
     mempool: Mempool,
     dissemination: Dissemination,
     pacemaker: Pacemaker,
     catch_up: CatchUp,
-    builder: voting::Builder,
     next_poll_at: Duration,
     /// Until then, only a certificate that something waits for is verified.
     next_verification_at: Duration,
@@ -56,17 +55,20 @@ impl Replica {
             .map(|evidence| (evidence.get_node(), evidence))
             .collect();
         let mut mempool = Mempool::new(&context.cluster);
-        mempool
-            .rate_limits
-            .restore_state(&context, &state.rate_limits);
+        mempool.restore_rate_limits(&context, &state.rate_limits);
         let recent_adoption = state.recent_adoption.take();
         let mut replica = Self {
             pacemaker: Pacemaker::new(&mut context, state.term_certificate.take()),
-            dissemination: Dissemination::new(&mut context),
+            links: Links::new(
+                context.cluster.clone(),
+                context.node,
+                now.monotonic,
+                &mut context.rng,
+            ),
+            dissemination: Dissemination::new(&context),
             mempool,
             safety: Safety::new(&context.lend_to_safety(), state),
             catch_up: CatchUp::new(context.cluster.clone(), context.node, context.rng.random()),
-            builder: voting::Builder::new(),
             next_poll_at: now.monotonic,
             next_verification_at: Duration::ZERO,
             is_checkpoint_requested: false,
@@ -103,10 +105,10 @@ impl Replica {
             Event::Timer => self.handle_timer(),
             Event::Connected(peer) => self.handle_connection(peer),
             Event::Disconnected(peer) => {
-                self.dissemination.links.mark_down(peer);
+                self.links.mark_down(peer);
                 // Other nodes would count `peer` toward a quorum, and end a term that has none.
                 if !self.pacemaker.is_progressing(context) {
-                    self.dissemination.links.request_heartbeats();
+                    self.links.request_heartbeats();
                 }
             }
             Event::Congested { stream, bulk } => {
@@ -144,7 +146,7 @@ impl Replica {
 
     /// Returns why this node cannot get any request decided.
     fn find_obstacle(&self) -> Option<String> {
-        let (links, cluster) = (&self.dissemination.links, &self.context.cluster);
+        let (links, cluster) = (&self.links, &self.context.cluster);
         let quorum = cluster.get_quorum();
         if !links.has_quorum() && !self.safety.is_entering_epoch(self.context.now) {
             let reachable_count = links.get_reachable().len();
@@ -188,7 +190,7 @@ impl Replica {
         if self.pacemaker.check_next_share(&mut self.context) {
             self.advance_elections();
         }
-        self.dissemination.aggregation.poll(now);
+        self.dissemination.poll_aggregation(now);
         self.handle_aggregated_certificates();
         self.build_next_proposal();
         if is_poll_due {
@@ -208,7 +210,7 @@ impl Replica {
             self.verify_newest_certificate();
         }
         if self.safety.needs_reports(self.context.now) {
-            self.dissemination.links.request_reports(self.context.now);
+            self.links.request_reports(self.context.now);
         }
         let transfer = self
             .catch_up
@@ -230,7 +232,7 @@ impl Replica {
     fn poll_stall(&mut self) {
         let (now, queue) = (self.context.now, &self.context.outbox.queue);
         (self.sync_monitor).poll(now, queue.get_first_unsynced_index());
-        let is_clock_behind = |proposer| self.dissemination.links.is_clock_behind(proposer);
+        let is_clock_behind = |proposer| self.links.is_clock_behind(proposer);
         let stall_reason = if self.sync_monitor.is_slow(now) {
             Some(NonVotingReason::SlowDisk)
         } else if self.needs_catch_up() {
@@ -261,19 +263,19 @@ impl Replica {
 
     fn get_lost_nodes(&self) -> NodeSet {
         let own = (self.safety.get_role() == Role::Lost).then_some(self.context.node);
-        self.dissemination.links.get_lost_peers() | NodeSet::from_iter(own)
+        self.links.get_lost_peers() | NodeSet::from_iter(own)
     }
 
     fn get_restarting_nodes(&self) -> NodeSet {
         let own = (self.safety.get_role() != Role::Voting).then_some(self.context.node);
-        self.dissemination.links.get_restarting_peers() | NodeSet::from_iter(own)
+        self.links.get_restarting_peers() | NodeSet::from_iter(own)
     }
 
     /// Returns whether a certificate could form. Faulty nodes can vote while they claim to be
     /// restarting or stalled, so such claims count only in a term without a certificate, and the proposer's
     /// only just after this node's own cold start.
     fn has_voting_quorum(&self) -> bool {
-        let (context, links) = (&self.context, &self.dissemination.links);
+        let (context, links) = (&self.context, &self.links);
         let term_start = Height::new(context.cluster.get_epoch(), context.get_term(), 0);
         let restarting = self.get_restarting_nodes();
         let stalled =
@@ -290,40 +292,27 @@ impl Replica {
 
     fn poll_components(&mut self) {
         self.poll_certificates();
-        self.dissemination.poll(&self.context, &self.safety);
+        self.dissemination
+            .remove_expired(&self.context, &self.safety);
         if !self.must_catch_up() {
-            (self.dissemination).fetch_missing(
-                &mut self.context,
-                &self.safety,
-                &mut self.mempool.store,
-            );
+            let store = self.mempool.lend_store();
+            (self.dissemination).fetch_missing(&mut self.context, &self.safety, &self.links, store);
         }
-        if let Some(proposer) = &mut self.dissemination.proposer {
-            let is_congested = proposer.is_congested(&self.context);
-            if is_congested || self.mempool.lanes.lags_by(&self.context, LAG_TIMEOUT) {
-                proposer.pacing.record_congestion(self.context.now);
-            }
-            if is_congested {
-                self.mempool.intake.record_congestion(self.context.now);
-            }
+        if (self.dissemination)
+            .poll_congestion(&self.context, self.mempool.is_lagging(&self.context))
+        {
+            self.mempool.record_congestion(self.context.now);
         }
-        let relieved_peers = self.dissemination.links.take_relieved_peers(&self.context);
+        let relieved_peers = self.links.take_relieved_peers(&self.context);
         if !relieved_peers.is_empty() && !self.pacemaker.is_progressing(&self.context) {
-            self.mempool.store.renew_fetches(relieved_peers);
-            self.dissemination.proposals.renew_fetches(relieved_peers);
+            (self.dissemination).renew_fetches(self.mempool.lend_store(), relieved_peers);
         }
         let has_quorum = self.has_voting_quorum();
-        let links = &self.dissemination.links;
-        (self.mempool).poll(&mut self.context, &self.safety, links, has_quorum);
+        (self.mempool).poll(&mut self.context, &self.safety, &self.links, has_quorum);
 
         let has_overdue_request = |replica: &Self| {
-            let newest = replica.dissemination.proposals.get_newest();
-            let proposed_height = newest.map(|stored| stored.signed.header.height);
-            (replica.mempool).has_overdue_request(
-                &replica.context,
-                &replica.safety,
-                proposed_height,
-            )
+            let height = replica.dissemination.get_newest_height();
+            (replica.mempool).has_overdue_request(&replica.context, &replica.safety, height)
         };
         if has_overdue_request(self) || !self.pacemaker.is_progressing(&self.context) {
             self.verify_newest_certificate();
@@ -331,24 +320,23 @@ impl Replica {
         let observations = Observations {
             has_overdue_request: has_overdue_request(self),
             is_forwarding_ignored: self.mempool.is_forwarding_ignored(&self.context),
-            is_proposal_early: (self.dissemination.proposals.get_newest()).is_some_and(|stored| {
-                let header = &stored.signed.header;
+            is_proposal_early: self.dissemination.get_newest().is_some_and(|(header, _)| {
                 header.height.term == self.context.get_term()
-                    && is_timestamp_early(header, self.context.unix_us)
+                    && is_timestamp_early(&header, self.context.unix_us)
             }),
-            is_lagging: self.mempool.lanes.lags_by(&self.context, LAG_TIMEOUT),
+            is_lagging: self.mempool.is_lagging(&self.context),
             is_voting: self.safety.get_role() == Role::Voting,
             lost_nodes: self.get_lost_nodes(),
             has_quorum,
             is_sealed: self.safety.is_sealed() || self.is_draining(),
             newest_height: self.safety.get_certificates().get_newest_height(),
         };
-        let links = &mut self.dissemination.links;
-        self.pacemaker.poll(&mut self.context, links, &observations);
+        self.pacemaker
+            .poll(&mut self.context, &self.links, &observations);
         let is_steady = self.pacemaker.get_complaint().is_none()
-            && self.pacemaker.placement.get_preferred_term().is_none()
+            && self.pacemaker.get_preferred_term().is_none()
             && has_quorum;
-        let due = links.poll(is_steady, self.context.now);
+        let due = self.links.poll(&self.context, is_steady);
         self.send_heartbeats(due, None);
         self.advance_elections();
     }
@@ -359,19 +347,15 @@ impl Replica {
             match effect {
                 Effect::Action(action) => {
                     if let Action::Disconnect { peer, .. } = action {
-                        self.dissemination.links.mark_down(peer);
+                        self.links.mark_down(peer);
                         self.mempool.remove_peer(peer);
                     }
                     actions.push(action);
                 }
-                Effect::RangeSynced(start) => {
-                    if let Some(proposer) = &mut self.dissemination.proposer {
-                        proposer.synced_start = start;
-                    }
-                }
+                Effect::RangeSynced(start) => self.dissemination.record_synced_range(start),
                 Effect::Send { to, message } => {
                     let peers = to & self.context.get_other_nodes();
-                    (self.dissemination).route_message(&mut self.context, peers, &message, actions);
+                    (self.links).route_message(&mut self.context, peers, &message, actions);
                     if to.contains(self.context.node) {
                         self.handle_message(self.context.node, message);
                     }
@@ -391,7 +375,7 @@ impl StateMachine for Replica {
             let evidence = self.context.penalties.evidence.values().cloned().collect();
             self.safety
                 .persist_checkpoint(&mut self.context.lend_to_safety(), evidence);
-            self.mempool.rate_limits.persist_state(&mut self.context);
+            self.mempool.persist_rate_limits(&mut self.context);
         }
         let mut actions = Vec::new();
         self.collect_actions(&mut actions);
@@ -399,7 +383,7 @@ impl StateMachine for Replica {
         (self.mempool).finish_event(
             &mut self.context,
             self.safety.get_chain(),
-            &self.dissemination.links,
+            &self.links,
             is_progressing,
             self.pacemaker.is_proposer_silent(),
         );
@@ -409,11 +393,10 @@ impl StateMachine for Replica {
 
     fn get_deadline(&self) -> Duration {
         let deadlines = [
-            self.builder.has_backlog.then_some(Duration::ZERO),
-            self.dissemination.aggregation.get_deadline(),
+            self.dissemination.get_deadline(),
             self.pacemaker.get_deadline(),
             self.mempool.get_deadline(&self.context),
-            self.get_proposer_deadline(),
+            (self.get_proposer_deadlines()).and_then(|deadlines| deadlines.into_iter().min()),
             self.find_own_range().map(|(deadline, _)| deadline),
         ];
         (deadlines.into_iter().flatten()).fold(self.next_poll_at, Duration::min)
@@ -424,7 +407,7 @@ impl StateMachine for Replica {
     }
 
     fn get_status(&self) -> Status {
-        let (context, links) = (&self.context, &self.dissemination.links);
+        let (context, links) = (&self.context, &self.links);
         let decided = self.safety.get_decided();
         let (mut reachable, mut indirect_peers) =
             (links.get_reachable(), links.list_indirect_peer_statuses());
@@ -451,19 +434,15 @@ impl StateMachine for Replica {
             indirect_peers,
             reachable,
             clock_offset_ms: links.get_clock_offset_ms(),
-            timestamp_lag: self.dissemination.proposals.measure_timestamp_lag(context),
+            timestamp_lag: self.dissemination.measure_timestamp_lag(context),
             catch_up: self.catch_up.get_progress(),
             pending_request_count: self.safety.iter_pending_requests().count(),
             forwarded_request_count: self.mempool.get_submitted_count(),
             has_timed_out_request: self.mempool.has_timed_out_request(context.now),
             load: self.mempool.get_load(),
             evidence: context.penalties.evidence.values().cloned().collect(),
-            rate_limits: self.mempool.rate_limits.get_state(context),
-            counters: Counters {
-                bls_verification_count: context.counters.bls_verification_count
-                    + self.dissemination.aggregation.get_verification_count(),
-                ..context.counters
-            },
+            rate_limits: self.mempool.get_rate_limit_state(context),
+            counters: context.counters,
         }
     }
 }

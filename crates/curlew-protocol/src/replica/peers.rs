@@ -3,7 +3,7 @@
 use curlew_types::{Certificate, Height, NodeIndex, NodeSet};
 
 use super::Replica;
-use crate::dissemination::Delivery;
+use crate::links::Delivery;
 use crate::mempool::DeficitReport;
 use crate::message::{Heartbeat, Message};
 use crate::misbehavior::{Misbehavior, check_format};
@@ -11,9 +11,7 @@ use crate::misbehavior::{Misbehavior, check_format};
 impl Replica {
     pub(super) fn receive_bytes(&mut self, peer: NodeIndex, bytes: &[u8]) {
         if !self.context.is_banned(peer) {
-            self.dissemination
-                .links
-                .record_message(peer, self.context.now);
+            self.links.record_message(peer, self.context.now);
             match Message::decode(bytes) {
                 Ok(message) => self.handle_message(peer, message),
                 Err(error) => self.context.ban_peer(peer, error.into()),
@@ -32,52 +30,31 @@ impl Replica {
         let Self {
             context,
             safety,
+            links,
             mempool,
             dissemination,
             ..
         } = self;
         match message {
             Message::Heartbeat(heartbeat) => self.handle_heartbeat(sender, *heartbeat)?,
-            Message::Forward(body) => mempool.handle_forward(context, sender, body),
-            Message::BootRequests(requests) => {
-                mempool.handle_boot_requests(context, safety.get_chain(), sender, requests)?
-            }
-            Message::LaneBatch {
-                header,
-                body,
-                is_for_region,
-            } => {
-                let store = &mut mempool.store;
-                (mempool.lanes).handle_batch(
-                    context,
-                    store,
-                    sender,
-                    (header, body),
-                    is_for_region,
-                )?
-            }
-            Message::LaneHeaders(headers) => {
-                (mempool.lanes).handle_headers(context, &mut mempool.store, sender, &headers)?
-            }
-            Message::LaneReport(report) => {
-                (mempool.lanes).handle_report(context, &mut mempool.store, sender, &report)?
-            }
-            Message::LaneFetch(fetch) => {
-                let peers = dissemination.links.get_peers();
-                mempool.serve_lane_fetch(context, peers, sender, &fetch)
-            }
-            Message::LaneFork(fork) => {
-                (mempool.lanes).handle_fork(context, &mut mempool.store, fork)?
+            Message::Forward(_)
+            | Message::BootRequests(_)
+            | Message::LaneBatch { .. }
+            | Message::LaneHeaders(_)
+            | Message::LaneReport(_)
+            | Message::LaneFetch(_)
+            | Message::LaneFork(_) => {
+                mempool.handle_message(context, safety.get_chain(), links, sender, message)?
             }
             Message::Batches(bodies) => {
-                dissemination.handle_bodies(context, &mut mempool.store, sender, &bodies);
+                dissemination.handle_bodies(context, mempool.lend_store(), sender, &bodies);
                 (bodies.iter()).for_each(|body| mempool.retrieve_body(context, sender, body));
             }
             Message::Proposal(proposal) => self.handle_proposal(sender, proposal)?,
             Message::KeepAlive { term, range } => self.handle_keep_alive(sender, term, range),
             Message::Fetch(fetch) => {
-                dissemination.serve_fetch(context, safety, &mut mempool.store, sender, &fetch)?;
-                (mempool.lanes).send_headers(context, &mempool.store, sender, &fetch.batch_ids)
+                dissemination.serve_fetch(context, safety, mempool.lend_store(), sender, &fetch)?;
+                mempool.send_lane_headers(context, sender, &fetch.batch_ids)
             }
             Message::Vote { vote, is_awaited } => {
                 dissemination.handle_vote(context, sender, vote, is_awaited)?;
@@ -112,7 +89,7 @@ impl Replica {
                 self.handle_report(sender, Some(probe), certificate);
             }
             Message::Envelope(envelope) => {
-                match dissemination.handle_envelope(context, sender, envelope)? {
+                match links.handle_envelope(context, sender, envelope)? {
                     Some(Delivery::Authentic(envelope)) => {
                         if let Err(misbehavior) =
                             self.dispatch_payload(envelope.origin, &envelope.payload)
@@ -154,7 +131,7 @@ impl Replica {
 
     pub(super) fn handle_connection(&mut self, peer: NodeIndex) {
         self.send_heartbeats(NodeSet::from_node(peer), None);
-        (self.mempool.lanes).handle_connection(&mut self.context, peer);
+        (self.mempool).handle_connection(&mut self.context, peer);
     }
 
     /// `echo` is the probe that the heartbeats answer, if any.
@@ -163,20 +140,14 @@ impl Replica {
         let Self {
             context,
             safety,
-            dissemination,
+            links,
             pacemaker,
             ..
         } = self;
         for peer in peers.iter() {
-            let round_trips_ms = pacemaker.placement.get_round_trips_ms();
+            let round_trips_ms = pacemaker.get_round_trips_ms();
             let heartbeat = Heartbeat {
-                link: (dissemination.links).build_report(
-                    context,
-                    safety,
-                    peer,
-                    echo,
-                    round_trips_ms,
-                ),
+                link: (links).build_report(context, safety, peer, echo, round_trips_ms),
                 height: safety.get_decided().get_height(),
                 certificate: safety
                     .get_certificates()
@@ -185,17 +156,16 @@ impl Replica {
                 term_certificate: context.get_term_certificate(),
                 term_votes: pacemaker.list_own_votes(context),
                 is_complaining: pacemaker.get_complaint().is_some(),
-                preferred_term: pacemaker.placement.get_preferred_term(),
+                preferred_term: pacemaker.get_preferred_term(),
                 role: safety.get_role(),
                 non_voting_reason,
                 is_blocked: self.is_blocked,
-                is_stopping: self.is_stopping,
-                deficits: (echo.map(|_| self.mempool.rate_limits.get_state(context).deficits))
+                deficits: (echo.map(|_| self.mempool.get_rate_limit_state(context).deficits))
                     .unwrap_or_default(),
             };
             if let Some(probe) = heartbeat.link.probe
                 && safety.needs_reports(context.now)
-                && !dissemination.links.get_peers().contains(peer)
+                && !links.get_peers().contains(peer)
             {
                 context.outbox.send(peer, Message::Probe(probe));
             }
@@ -210,7 +180,7 @@ impl Replica {
         peer: NodeIndex,
         heartbeat: Heartbeat,
     ) -> Result<(), Misbehavior> {
-        let (context, links) = (&self.context, &mut self.dissemination.links);
+        let (context, links) = (&self.context, &mut self.links);
         check_format(
             heartbeat.term_votes.len() as u64
                 <= curlew_types::Candidates::get_period(&context.cluster)
@@ -224,7 +194,7 @@ impl Replica {
                 probed_at,
                 deficits: heartbeat.deficits,
             };
-            self.mempool.rate_limits.record_report(peer, report);
+            self.mempool.record_deficits(peer, report);
             (self.pacemaker).set_quorum_round_trip(links.measure_quorum_round_trip());
         }
         self.catch_up

@@ -93,7 +93,7 @@ impl Replica {
             self.find_non_voting_reason().is_none()
                 && !self.is_draining()
                 && self.dissemination.get_newest_height()
-                    <= self.safety.get_chain().get_tip_height()
+                    <= Some(self.safety.get_chain().get_tip_height())
         })
     }
 
@@ -116,9 +116,9 @@ impl Replica {
         let start = self.context.get_range_start();
         if (range - get_range(start)) % 2 == 1
             && self.safety.get_certificates().get_newest_height() < start
-            && self.dissemination.get_newest_height() > start
+            && self.dissemination.get_newest_height() > Some(start)
         {
-            self.dissemination.proposals.remove_above(start);
+            self.dissemination.remove_proposals_above(start);
             self.truncate_chain(start);
         }
         let (previous, context) = (self.context.get_proposer(), &mut self.context);
@@ -130,7 +130,8 @@ impl Replica {
         if previous != Some(proposer) || (proposer == context.node && !is_own) {
             context.counters.takeover_count += 1;
             context.outbox.push_action(Action::GrantWindow(proposer));
-            let unproposed_since = self.dissemination.get_newest_arrival();
+            let unproposed_since = (self.dissemination.get_newest())
+                .map_or(Duration::ZERO, |(_, received_at)| received_at);
             let parent = is_own.then(|| self.safety.get_chain().get_tip_height());
             self.dissemination.change_proposer(context, parent);
             (self.mempool).change_proposer(
@@ -139,8 +140,8 @@ impl Replica {
                 is_own.then_some(unproposed_since),
             );
         }
-        if let Some(proposer) = &mut self.dissemination.proposer {
-            proposer.send_keep_alive(context);
+        if is_own {
+            self.dissemination.send_keep_alive(context);
             let start = context.get_range_start();
             self.safety
                 .skip_heights(&mut context.lend_to_safety(), start);

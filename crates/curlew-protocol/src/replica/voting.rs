@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use curlew_safety::Rejection;
-use curlew_scheduling::TokenBucket;
 use curlew_types::{Header, Height, NodeIndex, SignedProposal};
 
 use super::Replica;
@@ -11,39 +10,8 @@ use crate::VerificationOutput;
 use crate::dissemination::get_vote_recipients;
 use crate::interface::Action;
 use crate::mempool::Batch;
-use crate::message::{MAX_PROPOSAL_BYTES, Proposal, get_range, is_direct_height};
+use crate::message::{Proposal, get_range};
 use crate::misbehavior::Misbehavior;
-use crate::tuning::MAX_UNCERTIFIED_PROPOSAL_COUNT;
-
-/// Beyond this many uncertified bytes, a node accepts more only at a quarter of it per second.
-/// The total has no limit, since a quorum may need the union of all honest pending sets.
-const UNMETERED_UNCERTIFIED_BYTES: usize = 16 << 20;
-
-/// Schedules the joins of stored proposals.
-pub(super) struct Builder {
-    /// A stored proposal can be built at once.
-    pub has_backlog: bool,
-    pub built_at: Duration,
-    uncertified_rate: TokenBucket,
-}
-
-impl Builder {
-    pub fn new() -> Self {
-        let rate = UNMETERED_UNCERTIFIED_BYTES / 4;
-        Self {
-            has_backlog: false,
-            built_at: Duration::ZERO,
-            uncertified_rate: TokenBucket::new(rate, rate),
-        }
-    }
-}
-
-fn count_bytes<'a>(batches: impl IntoIterator<Item = &'a Batch>) -> usize {
-    (batches
-        .into_iter()
-        .map(|batch| batch.get_body().get_byte_count()))
-    .sum()
-}
 
 impl Replica {
     pub(super) fn handle_proposal(
@@ -61,7 +29,7 @@ impl Replica {
         if (self.dissemination).handle_proposal(
             &mut self.context,
             &self.safety,
-            &mut self.mempool.store,
+            self.mempool.lend_store(),
             sender,
             proposal,
         )? {
@@ -83,22 +51,17 @@ impl Replica {
     pub(super) fn handle_verified(&mut self, output: VerificationOutput) {
         let context = &mut self.context;
         let sources = (self.mempool).handle_verified(context, self.safety.get_chain(), output);
-        if let Some(proposer) = &mut self.dissemination.proposer {
-            for peer in sources.iter() {
-                (proposer.pacing)
-                    .record_request(context.now + self.pacemaker.placement.get_slack(peer));
-                context.outbox.push_action(Action::GrantWindow(peer));
-            }
-            let batches = self.mempool.intake.take_unsent();
-            (self.dissemination).send_ahead(context, &mut self.mempool.store, &batches);
+        for peer in sources.iter() {
+            (self.dissemination).record_request(context.now + self.pacemaker.get_slack(peer));
+            context.outbox.push_action(Action::GrantWindow(peer));
         }
+        let batches = self.mempool.take_unsent();
+        (self.dissemination).send_ahead(context, self.mempool.lend_store(), &batches);
         self.update_backlog();
     }
 
     pub(super) fn update_backlog(&mut self) {
-        let next =
-            (self.dissemination.proposals).find_next(self.safety.get_chain(), &self.mempool.store);
-        self.builder.has_backlog = next.is_some();
+        (self.dissemination).update_backlog(self.safety.get_chain(), self.mempool.lend_store());
     }
 
     pub(super) fn clear_chain(&mut self) {
@@ -113,52 +76,12 @@ impl Replica {
 
     /// Builds the next stored proposal: one per event, so that its vote leaves before the next build.
     pub(super) fn build_next_proposal(&mut self) {
-        self.builder.has_backlog = false;
-        let (chain, proposals) = (self.safety.get_chain(), &mut self.dissemination.proposals);
-        let Some((signed, batches)) = proposals.find_next(chain, &self.mempool.store) else {
+        let store = self.mempool.lend_store();
+        let next = (self.dissemination).take_buildable(&mut self.context, &self.safety, store);
+        let Some((signed, batches)) = next else {
             return;
         };
-        let Some(mut batches) = batches.filter(|batches| {
-            count_bytes(batches) <= MAX_PROPOSAL_BYTES
-                && (batches.iter().flat_map(Batch::get_requests))
-                    .all(|request| request.is_allowed_at(signed.header.height))
-        }) else {
-            proposals.remove(signed.header.height);
-            let misbehavior = Misbehavior::Malformed(
-                "a proposal names an invalid batch or a boot record above its height, or exceeds MAX_PROPOSAL_BYTES",
-            );
-            return self.context.ban_peer(signed.proposer, misbehavior);
-        };
-        batches.retain(|batch| !batch.get_requests().is_empty());
-        let (is_restart, chain_bytes) = (
-            signed.parent != chain.get_tip_height(),
-            count_bytes(chain.get_batches().values()),
-        );
-        let metered_bytes = if !is_restart {
-            // A pending batch takes no more memory, and each new term needs it again.
-            let is_new =
-                |batch: &&Batch| self.safety.get_undecided_batch(&batch.get_id()).is_none();
-            (chain_bytes > UNMETERED_UNCERTIFIED_BYTES)
-                .then(|| count_bytes(batches.iter().filter(is_new)))
-                .filter(|bytes| *bytes > 0)
-        } else {
-            // Otherwise a proposer could have the same batches joined again and again.
-            (chain.get_tip_height().term == signed.header.height.term)
-                .then(|| count_bytes(chain.iter_batches_above(signed.parent)))
-        };
-        if self.context.outbox.is_disk_behind()
-            || metered_bytes.is_some_and(|bytes| {
-                !(self.builder.uncertified_rate).try_take(bytes, self.context.now)
-            })
-        {
-            // A former proposer's debt must not delay the current one.
-            if signed.header.height.term < self.context.get_term() {
-                proposals.remove(signed.header.height);
-                self.update_backlog();
-            }
-            return;
-        }
-        if is_restart {
+        if signed.parent != self.safety.get_chain().get_tip_height() {
             self.truncate_chain(signed.parent);
         }
         self.safety.extend_chain(&batches, |_| signed.header);
@@ -168,17 +91,13 @@ impl Replica {
     /// Adopts or votes for the table that `batches` have just added to the chain.
     fn handle_built_proposal(&mut self, signed: &SignedProposal, batches: &[Batch]) {
         let height = signed.header.height;
-        self.builder.built_at = self.context.now;
+        self.dissemination.record_build(self.context.now);
         (self.mempool).record_proposal(batches, height, self.context.now);
         self.update_backlog();
         if height <= self.safety.get_certificates().get_newest_height() {
             return self.adopt_from_chain();
         }
-        // A node that is behind votes only for direct proposals, as all others that are behind do.
-        if !is_direct_height(height)
-            && (self.dissemination.proposals)
-                .has_ready_direct_successor(height, &self.mempool.store)
-        {
+        if !(self.dissemination).is_vote_due(height, self.mempool.lend_store()) {
             return;
         }
         let context = &mut self.context;
@@ -199,80 +118,50 @@ impl Replica {
         }
     }
 
-    /// Returns when the next proposal is due, if this node may propose.
-    fn get_proposal_deadline(&self) -> Option<Duration> {
-        let (proposer, intake) = (self.dissemination.proposer.as_ref()?, &self.mempool.intake);
-        (proposer.synced_start == self.context.get_range_start()
-            && self.safety.may_sign()
-            && !self.is_draining())
-        .then(|| (proposer.pacing).get_deadline(intake.has_requests(), intake.is_proposal_full()))
-    }
-
-    pub(super) fn get_proposer_deadline(&self) -> Option<Duration> {
-        let keep_alive_at = self
-            .dissemination
-            .proposer
-            .as_ref()?
-            .get_keep_alive_deadline();
-        Some(self.get_proposal_deadline()?.min(keep_alive_at))
+    /// Returns when the next proposal and the next keep-alive are due, if this node may propose.
+    pub(super) fn get_proposer_deadlines(&self) -> Option<[Duration; 2]> {
+        (self.dissemination.is_proposing() && self.safety.may_sign() && !self.is_draining()).then(
+            || {
+                (self.dissemination)
+                    .get_proposer_deadlines(&self.context, self.mempool.get_proposal_state())
+            },
+        )?
     }
 
     pub(super) fn poll_proposer(&mut self) -> Option<()> {
-        let now = self.context.now;
-        if now >= self.get_proposal_deadline()? {
+        if self.context.now >= self.get_proposer_deadlines()?[0] {
             self.propose_batches();
         }
-        let proposer = self.dissemination.proposer.as_mut()?;
-        if now >= proposer.get_keep_alive_deadline() {
-            proposer.send_keep_alive(&mut self.context);
+        if self.context.now >= self.get_proposer_deadlines()?[1] {
+            self.dissemination.send_keep_alive(&mut self.context);
             self.pacemaker.record_proposer_message(&self.context);
         }
         Some(())
     }
 
     fn propose_batches(&mut self) -> Option<()> {
-        let (now, chain) = (self.context.now, self.safety.get_chain());
-        let proposer = self.dissemination.proposer.as_mut()?;
-        if !self.dissemination.links.has_quorum()
-            || self.context.outbox.is_disk_behind()
-            || self.builder.has_backlog
-            || chain.get_tip_height() > proposer.get_height().max(self.context.get_range_start())
-        {
-            proposer.pacing.skip_tick(now);
-            return None;
-        }
-        // The chain restarts from the decided view at the start of a term, during a long stall, and
-        // after the adoption of a view that the proposed table does not dominate.
-        if chain.get_tip_height() != proposer.get_height()
-            || chain.get_entry_count() >= MAX_UNCERTIFIED_PROPOSAL_COUNT
-            || (chain.get_tip()).is_some_and(|tip| tip.table.get_root() != tip.header.root)
-        {
-            self.mempool.intake.restart(&self.safety, now);
+        let (chain, has_quorum) = (self.safety.get_chain(), self.links.has_quorum());
+        if (self.dissemination).begin_proposal(&self.context, chain, has_quorum)? {
+            self.mempool
+                .restart_proposals(&self.safety, self.context.now);
             self.clear_chain();
         }
-
-        let batches = self.mempool.intake.take_proposal();
+        let (batches, context) = (self.mempool.take_proposal(), &mut self.context);
         let parent = self.safety.get_chain().get_tip_height();
-        let height = (self.dissemination.proposer.as_mut()?)
-            .allocate_height(&self.context, batches.iter().map(Batch::compute_cost).sum());
-        if get_range(height) != self.context.get_range() {
-            // The range is exhausted, which takes months. The silence moves the role.
-            self.dissemination.proposer = None;
-            return None;
-        }
-        self.pacemaker.record_proposer_message(&self.context);
-        let context = &mut self.context;
+        let cost = batches.iter().map(Batch::compute_cost).sum();
+        let height = self.dissemination.allocate_height(context, cost)?;
+        self.pacemaker.record_proposer_message(context);
         let header = self.safety.extend_chain(&batches, |root| Header {
             cluster_hash: context.cluster.get_hash(),
             height,
             timestamp_us: context.unix_us,
             root,
         });
-        let store = &mut self.mempool.store;
         let signed = (self.dissemination).send_proposal(
             context,
             &self.safety,
-            store,
+            &self.links,
+            self.mempool.lend_store(),
             (header, parent),
             &batches,
         )?;

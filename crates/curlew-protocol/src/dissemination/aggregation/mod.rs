@@ -80,8 +80,8 @@ impl Aggregation {
         std::mem::take(&mut self.outputs)
     }
 
-    pub fn get_verification_count(&self) -> u64 {
-        self.verification_count
+    pub fn take_verification_count(&mut self) -> u64 {
+        std::mem::take(&mut self.verification_count)
     }
 
     /// Collects signatures for a verified proposal. With `recipients`, as the region's aggregator.

@@ -12,8 +12,8 @@ use curlew_types::{Cluster, Height, NodeIndex, NodeSet, PartialCertificate};
 use rand::seq::SliceRandom;
 
 use crate::context::Context;
-use crate::dissemination::Links;
 use crate::hold_timer::HoldTimer;
+use crate::links::Links;
 use crate::message::is_direct_height;
 use crate::tuning::{
     AGGREGATOR_TIMEOUT, MAX_REGION_AGGREGATOR_COUNT, PROGRESS_TIMEOUT, RETRY_TIMEOUT,

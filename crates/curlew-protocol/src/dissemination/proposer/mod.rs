@@ -13,7 +13,7 @@ use crate::context::Context;
 use crate::message::{Message, is_direct_height};
 use crate::tuning::{DIRECT_INTERVAL, KEEP_ALIVE_INTERVAL, count_host_nodes, get_min_tick};
 
-pub(crate) struct Proposer {
+pub(super) struct Proposer {
     /// The start of the last range whose entry is durable.
     pub synced_start: Height,
     /// Height of the last proposal, or of the table on which the first one builds.

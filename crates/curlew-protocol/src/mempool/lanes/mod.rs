@@ -25,8 +25,8 @@ use super::throttle::Throttle;
 use super::window::RecentSum;
 use super::{Batch, BatchStore};
 use crate::context::Context;
-use crate::dissemination::Links;
 use crate::interface::Action;
+use crate::links::Links;
 use crate::message::{BatchBody, BatchId, LaneFetch, LaneHeader, LaneReport, Message};
 use crate::misbehavior::{Misbehavior, check_format};
 use crate::tuning::{

@@ -9,8 +9,8 @@ use rand::seq::IteratorRandom;
 use super::lane::{Lane, Stage};
 use super::writer::iter_forwarder_candidates;
 use crate::context::Context;
-use crate::dissemination::Links;
 use crate::interface::Action;
+use crate::links::Links;
 use crate::message::{LaneFetch, LaneHeader, MAX_LANE_LENGTH, Message};
 use crate::tuning::{
     OVERDUE_TIMEOUT, POLL_INTERVAL, REPAIR_TIMEOUT, RETENTION_TIMEOUT, RETRY_TIMEOUT,

@@ -1,5 +1,7 @@
 //! The state of this node's links: which are up, their round trips, and paths around cut ones.
 
+mod routing;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,6 +11,8 @@ use curlew_types::{Cluster, Height, NodeIndex, NodeSet, RegionIndex};
 use rand::seq::IteratorRandom;
 use rand::{Rng, RngExt};
 
+pub(crate) use self::routing::Delivery;
+use self::routing::Envelopes;
 use crate::context::Context;
 use crate::interface::PeerStatus;
 use crate::message::{Heartbeat, LinkReport};
@@ -50,19 +54,11 @@ struct Link {
     clock_offset_us: i64,
     reported_height: Height,
     reported_peers: NodeSet,
+    role: Role,
+    is_blocked: bool,
     non_voting_reason: Option<NonVotingReason>,
     reported_non_voting_peers: BTreeMap<NodeIndex, NonVotingReason>,
     reported_round_trips_ms: Vec<Option<u16>>,
-}
-
-impl Link {
-    fn get_round_trip(&self) -> Option<Duration> {
-        self.min_round_trip
-    }
-
-    fn has_received_within(&self, interval: Duration, now: Duration) -> bool {
-        self.received_at.is_some_and(|time| now < time + interval)
-    }
 }
 
 pub(crate) struct Links {
@@ -73,11 +69,7 @@ pub(crate) struct Links {
     peers: NodeSet,
     /// Peers that have echoed a probe since this node started.
     responders: NodeSet,
-    stopping_peers: NodeSet,
-    /// The nodes whose last heartbeat claimed that state.
-    fenced_nodes: NodeSet,
-    lost_nodes: NodeSet,
-    blocked_nodes: NodeSet,
+    envelopes: Envelopes,
 }
 
 impl Links {
@@ -97,15 +89,12 @@ impl Links {
             })
             .collect();
         Self {
+            envelopes: Envelopes::new(&cluster),
             cluster,
             node,
             links,
             peers: NodeSet::default(),
             responders: NodeSet::default(),
-            stopping_peers: NodeSet::default(),
-            fenced_nodes: NodeSet::default(),
-            lost_nodes: NodeSet::default(),
-            blocked_nodes: NodeSet::default(),
         }
     }
 
@@ -161,7 +150,7 @@ impl Links {
 
     /// Returns the connected peers that say that they are about to exit.
     pub fn get_stopping_peers(&self) -> NodeSet {
-        self.peers & self.stopping_peers
+        self.filter_peers(|link| link.non_voting_reason == Some(NonVotingReason::Stopping))
     }
 
     fn filter_peers(&self, predicate: impl Fn(&Link) -> bool) -> NodeSet {
@@ -174,12 +163,12 @@ impl Links {
 
     /// Returns the connected peers that say that their disks are lost.
     pub fn get_lost_peers(&self) -> NodeSet {
-        self.peers & self.lost_nodes
+        self.filter_peers(|link| link.role == Role::Lost)
     }
 
     /// Returns the connected peers that say that they have not passed the restart fence.
     pub fn get_restarting_peers(&self) -> NodeSet {
-        self.peers & (self.fenced_nodes | self.lost_nodes)
+        self.filter_peers(|link| link.role != Role::Voting)
     }
 
     /// Returns the connected peers that say that they vote, and are not about to exit.
@@ -195,7 +184,7 @@ impl Links {
 
     /// Returns the connected peers that say that they can vote for no proposer.
     pub fn get_blocked_peers(&self) -> NodeSet {
-        self.peers & self.blocked_nodes
+        self.filter_peers(|link| link.is_blocked)
     }
 
     /// Counts the connected peers that say that they hold a view above `height`.
@@ -249,13 +238,16 @@ impl Links {
     }
 
     /// Declares that `peer` currently sends to this node several times per `SILENCE_TIMEOUT`.
-    pub fn monitor_peer(&mut self, peer: NodeIndex, now: Duration) {
+    fn monitor_peer(&mut self, peer: NodeIndex, now: Duration) {
         self.links[usize::from(peer)].monitored_until = now + HEARTBEAT_INTERVAL;
     }
 
     /// Marks timed-out links as down, and returns the peers whose heartbeat is due.
-    pub fn poll(&mut self, is_steady: bool, now: Duration) -> NodeSet {
-        let node_count = self.links.len();
+    pub fn poll(&mut self, context: &Context, is_steady: bool) -> NodeSet {
+        let (node_count, now) = (self.links.len(), context.now);
+        if let Some(proposer) = context.get_proposer().filter(|node| *node != self.node) {
+            self.monitor_peer(proposer, now);
+        }
         let mut due = NodeSet::default();
         for (peer, link) in (0..).zip(&mut self.links) {
             if now >= link.acknowledged_at + get_heartbeat_lifetime(node_count) {
@@ -302,8 +294,9 @@ impl Links {
             (link.probed_at, link.is_probe_due) = (now, false);
         }
         LinkReport {
-            is_acknowledged: link
-                .has_received_within(get_heartbeat_lifetime(self.cluster.get_node_count()), now),
+            is_acknowledged: (link.received_at).is_some_and(|time| {
+                now < time + get_heartbeat_lifetime(self.cluster.get_node_count())
+            }),
             probe,
             echo,
             peers: self.peers,
@@ -322,15 +315,6 @@ impl Links {
         peer: NodeIndex,
         heartbeat: &Heartbeat,
     ) -> Option<Duration> {
-        for (nodes, is_member) in [
-            (&mut self.stopping_peers, heartbeat.is_stopping),
-            (&mut self.fenced_nodes, heartbeat.role == Role::Fenced),
-            (&mut self.lost_nodes, heartbeat.role == Role::Lost),
-            (&mut self.blocked_nodes, heartbeat.is_blocked),
-        ] {
-            nodes.remove(peer);
-            *nodes |= NodeSet::from_iter(is_member.then_some(peer));
-        }
         let (link, report) = (&mut self.links[usize::from(peer)], &heartbeat.link);
         let probed_at = (link.probes.iter())
             .position(|(nonce, _)| Some(*nonce) == report.echo)
@@ -345,13 +329,14 @@ impl Links {
             link.acknowledged_at = context.now;
             self.peers.insert(peer);
         }
-        let one_way_us = link.get_round_trip().unwrap_or_default().as_micros() as u64 / 2;
+        let one_way_us = link.min_round_trip.unwrap_or_default().as_micros() as u64 / 2;
         link.clock_offset_us = context
             .unix_us
             .wrapping_sub(report.unix_us.wrapping_add(one_way_us))
             .cast_signed();
         link.reported_height = heartbeat.height;
         link.reported_peers = report.peers & self.cluster.get_all_nodes();
+        (link.role, link.is_blocked) = (heartbeat.role, heartbeat.is_blocked);
         link.non_voting_reason = heartbeat.non_voting_reason;
         link.reported_non_voting_peers = (report.non_voting_peers.iter())
             .map(|(node, reason)| (*node, *reason))
@@ -375,7 +360,7 @@ impl Links {
     }
 
     /// Chooses random peers that claim a link to one of `destinations`, which share a region.
-    pub fn choose_forwarders(&self, context: &mut Context, destinations: NodeSet) -> NodeSet {
+    fn choose_forwarders(&self, context: &mut Context, destinations: NodeSet) -> NodeSet {
         let candidates: NodeSet = ((self.peers - destinations).iter())
             .filter(|peer| !(self.get_link(*peer).reported_peers & destinations).is_empty())
             .collect();
@@ -428,7 +413,7 @@ impl Links {
     }
 
     /// Records that `forwarder` has delivered a message of `origin`, whose link is therefore cut.
-    pub fn record_envelope(&mut self, forwarder: NodeIndex, origin: NodeIndex, now: Duration) {
+    fn record_envelope(&mut self, forwarder: NodeIndex, origin: NodeIndex, now: Duration) {
         (self.links[usize::from(forwarder)].forwarded_at)
             .insert(self.cluster.get_region(origin), now);
         self.monitor_peer(origin, now);
@@ -450,7 +435,7 @@ impl Links {
 
     /// Returns the median round trip to the peers in `node`'s region, which `node` alone cannot inflate.
     pub fn estimate_round_trip(&self, node: NodeIndex) -> Duration {
-        self.get_region_median(self.cluster.get_region(node), Link::get_round_trip)
+        self.get_region_median(self.cluster.get_region(node), |link| link.min_round_trip)
             .unwrap_or(2 * DELTA)
     }
 
@@ -459,7 +444,7 @@ impl Links {
     /// a probe may have waited for a cut to heal. Absent peers keep their last measurement.
     pub fn measure_quorum_round_trip(&self) -> Duration {
         let get_latest =
-            |link: &Link| Some((link.get_round_trip()? + 2 * DELTA).min(*link.round_trips.back()?));
+            |link: &Link| Some((link.min_round_trip? + 2 * DELTA).min(*link.round_trips.back()?));
         let mut round_trips: Vec<_> = self.links.iter().map(get_latest).collect();
         let index = round_trips.len() - 1 - self.cluster.get_max_faulty_count();
         round_trips.select_nth_unstable(index).1.unwrap_or_default()
@@ -469,7 +454,7 @@ impl Links {
     pub fn measure_round_trips_ms(&self) -> Vec<Option<u16>> {
         (0..self.cluster.get_region_count())
             .map(|region| {
-                self.get_region_median(region, Link::get_round_trip)?
+                self.get_region_median(region, |link| link.min_round_trip)?
                     .as_millis()
                     .try_into()
                     .ok()
@@ -498,7 +483,7 @@ impl Links {
             .iter()
             .map(|node| PeerStatus {
                 node,
-                round_trip: self.get_link(node).get_round_trip(),
+                round_trip: self.get_link(node).min_round_trip,
                 non_voting_reason: self.get_link(node).non_voting_reason,
             })
             .collect()

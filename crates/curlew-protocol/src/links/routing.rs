@@ -2,20 +2,22 @@
 
 use std::time::Duration;
 
-use curlew_types::{Hash, NodeIndex, NodeSet};
+use curlew_scheduling::TokenBucket;
+use curlew_types::{Cluster, Hash, NodeIndex, NodeSet};
 
-use super::Dissemination;
+use super::Links;
 use crate::context::Context;
 use crate::interface::{Action, Priority};
 use crate::message::{Envelope, Message};
 use crate::misbehavior::{Misbehavior, check_format};
-use crate::tuning::FRESHNESS_TIMEOUT;
+use crate::recent_ids::RecentIds;
+use crate::tuning::{FRESHNESS_TIMEOUT, get_repair_rate};
 
 /// What an envelope's signature check costs, in bytes of payload.
 const ENVELOPE_OVERHEAD_BYTES: usize = 1 << 10;
 
 /// About the envelopes that a node can receive within `FRESHNESS_TIMEOUT`.
-pub(super) const ENVELOPE_ID_COUNT: usize = 28_000;
+const ENVELOPE_ID_COUNT: usize = 28_000;
 
 /// An envelope that a forwarder has delivered.
 pub(crate) enum Delivery {
@@ -24,7 +26,23 @@ pub(crate) enum Delivery {
     Late(Vec<u8>),
 }
 
-impl Dissemination {
+pub(super) struct Envelopes {
+    /// Limits the envelopes that this node forwards for each origin.
+    buckets: Vec<TokenBucket>,
+    delivered_ids: RecentIds<()>,
+}
+
+impl Envelopes {
+    pub fn new(cluster: &Cluster) -> Self {
+        let rate = 4 * get_repair_rate(cluster);
+        Self {
+            buckets: vec![TokenBucket::new(rate, rate); cluster.get_node_count()],
+            delivered_ids: RecentIds::new(ENVELOPE_ID_COUNT),
+        }
+    }
+}
+
+impl Links {
     /// Appends the actions that send `message` to `peers`.
     pub fn route_message(
         &self,
@@ -43,15 +61,13 @@ impl Dissemination {
             bytes: payload.clone(),
         });
         let is_bypassed = |peer: &NodeIndex| {
-            message.may_bypass()
-                && self.links.needs_bypass(context, *peer)
-                && !context.is_banned(*peer)
+            message.may_bypass() && self.needs_bypass(context, *peer) && !context.is_banned(*peer)
         };
         let mut bypassed: NodeSet = peers.iter().filter(is_bypassed).collect();
         while let Some(peer) = bypassed.iter().next() {
             let destinations = bypassed & context.get_region_members(peer);
             bypassed -= destinations;
-            let to = self.links.choose_forwarders(context, destinations);
+            let to = self.choose_forwarders(context, destinations);
             if !to.is_empty() {
                 context.counters.bypassed_message_count += 1;
                 let envelope = Envelope::sign(
@@ -84,7 +100,7 @@ impl Dissemination {
                 (envelope.destinations & context.get_other_nodes()) - NodeSet::from_node(origin);
             let byte_count = (ENVELOPE_OVERHEAD_BYTES + envelope.payload.len()) * to.len();
             if context.get_proposer() == Some(origin)
-                || self.forwarding_buckets[usize::from(origin)].try_take(byte_count, context.now)
+                || self.envelopes.buckets[usize::from(origin)].try_take(byte_count, context.now)
             {
                 // Other nodes' traffic must not delay this node's own.
                 let (priority, bytes) = (Priority::Bulk, Message::Envelope(envelope).encode());
@@ -104,7 +120,7 @@ impl Dissemination {
         // A forwarder must not be able to spend the origin's share of a queue by replaying its envelopes.
         let id = Hash::compute(&envelope.signature.0);
         let age = Duration::from_micros(envelope.unix_us.abs_diff(context.unix_us));
-        if self.envelope_ids.get(&id).is_some() {
+        if self.envelopes.delivered_ids.get(&id).is_some() {
             return Ok(None);
         }
         if age > context.scale_timeout(FRESHNESS_TIMEOUT) {
@@ -114,8 +130,8 @@ impl Dissemination {
         if context.is_banned(origin) || !envelope.is_authentic(&context.cluster) {
             return Ok(None);
         }
-        self.envelope_ids.insert(id, (), 1);
-        self.links.record_envelope(peer, origin, context.now);
+        self.envelopes.delivered_ids.insert(id, (), 1);
+        self.record_envelope(peer, origin, context.now);
         Ok(Some(Delivery::Authentic(envelope)))
     }
 }

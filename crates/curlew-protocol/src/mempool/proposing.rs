@@ -1,9 +1,9 @@
-//! The standby's copies of the forwards, and the mempool's part in a takeover.
+//! What the mempool gives the proposer, and the copies of the forwards that it keeps for the standby.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use curlew_safety::ProposalChain;
+use curlew_safety::{Batch, ProposalChain, Safety};
 use curlew_types::NodeIndex;
 
 use super::Mempool;
@@ -37,6 +37,30 @@ impl ForwardCopies {
 }
 
 impl Mempool {
+    /// Returns whether the next proposal has requests, and whether it is full.
+    pub fn get_proposal_state(&self) -> (bool, bool) {
+        (self.intake.has_requests(), self.intake.is_proposal_full())
+    }
+
+    /// Returns the batches to send ahead of their proposal.
+    pub fn take_unsent(&mut self) -> Vec<Batch> {
+        self.intake.take_unsent()
+    }
+
+    pub fn take_proposal(&mut self) -> Vec<Batch> {
+        self.intake.take_proposal()
+    }
+
+    /// Makes the next proposal start again from the decided view.
+    pub fn restart_proposals(&mut self, safety: &Safety, now: Duration) {
+        self.intake.restart(safety, now);
+    }
+
+    /// Records that the links cannot carry the proposer's own batches.
+    pub fn record_congestion(&mut self, now: Duration) {
+        self.intake.record_congestion(now);
+    }
+
     /// Records a takeover within the term. If this node has taken over, `last_proposal_at` is the
     /// arrival of the proposal at the tip of `chain`, which it continues.
     pub fn change_proposer(

@@ -14,7 +14,7 @@ A follower abandoned any transfer below 300,000 records in 3 s, although a slow 
 The starting table and the coordinator now split by their own table. For 2 million nearly equal entries that should be 7 round trips in place of 49; I counted this and did not measure it. From an empty table they still fetch in sequence.
 The starting table hedges a late chunk, where it had cancelled it.
 
-**This added 250 lines.** The loops were 10 to 40 lines each, and the rest of each transfer is its own choice of sources. About 70 of the new lines are the race.
+**This added 233 lines, and the two fixes below 36 more.** The loops were 10 to 40 lines each, and the rest of each transfer is its own choice of sources. About 70 of the new lines are the race.
 
 ## The race
 
@@ -29,13 +29,15 @@ Without any rule, a faulty source could hold a follower by answering slowly.
 
 `curlew route export` of 995,353 routes from four nodes, with `tc` limiting all their API traffic together. Development builds before and after, alternating, three runs each, on a host with a load average near 50.
 
-| Link | Before | After | Bytes before; after |
+| Link; readers | Before | After | MB before; after |
 | --- | --- | --- | --- |
-| Unlimited | 2.19 to 2.69 s | 2.19 to 2.34 s | 4.19 to 4.20 MB; the same |
-| 5 Mbit/s | 8.15 to 8.23 s | 8.20 to 8.31 s | 4.20; 4.20 |
-| 2 Mbit/s | 18.9 to 19.6 s | 18.2 to 18.3 s | 4.37 to 4.56; 4.24 to 4.25 |
+| Unlimited; 1 | 1.95 to 2.22 s | 1.87 to 2.17 s | 4.2; 4.2 |
+| 5 Mbit/s; 1 | 8.08 to 8.33 s | 8.07 to 8.13 s | 4.2; 4.2 |
+| 2 Mbit/s; 1 | 18.9 to 19.7 s | 18.2 to 18.4 s | 4.4 to 4.5; 4.2 |
+| 10 Mbit/s; 8 | 29.1 to 30.3 s | 29.8 to 32.1 s | 34.5 to 35.7; 35.0 to 38.0 |
 
-The gain is small here, since a lone reader resumed by comparison. A reader of a server with over four transfers started its snapshot again from nothing ([1100](1100-shared-snapshots.md)); that case was not measured.
+**Wrong guess.** I expected a clear gain in the last row, where an abandoned snapshot starts again from nothing ([1100](1100-shared-snapshots.md)). It is a loss of about 3%. Probably the old readers spread over the four nodes when
+they moved, and then resumed by comparison, which wasted less than the samples of the races do. A storm of 334 readers behind a slow server link was not measured.
 
 A server also evicts its oldest snapshot for a fifth, which is a timeout of 30 s or more for a slow reader. While that server stayed busy, the reader started again without end. After two interruptions it now compares its table instead.
 One interruption is not enough, since all 334 readers of a killed node would then cost their next source a pass over the table each.

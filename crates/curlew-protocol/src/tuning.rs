@@ -59,7 +59,7 @@ pub const LAG_TIMEOUT: Duration = multiply_delta(3.0);
 pub const RETENTION_TIMEOUT: Duration = multiply_delta(20.0);
 /// A certificate counts as progress if its timestamp is at most this old.
 pub const FRESHNESS_TIMEOUT: Duration = multiply_delta(20.0);
-/// A precaution stays in force at least this long, and this much progress halves the delay bound.
+/// A hold-down lasts at least this long, and this much progress halves the delay bound.
 pub const HOLD_INTERVAL: Duration = multiply_delta(20.0);
 /// A node reports that it cannot vote in time once a sync of its log has taken this long. A vote
 /// can wait for two syncs, and a write must commit in 2 s.

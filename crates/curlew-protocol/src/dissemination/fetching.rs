@@ -110,9 +110,9 @@ impl Dissemination {
             // What the peer lacks is probably queued, and another copy would delay it further.
             _ if context.congested_peers.contains(peer) => false,
             Some(proposer) if proposer.is_congested(context) => {
-                proposer.aggregators.get_suppliers().contains(peer)
+                proposer.aggregators.get_batch_recipients().contains(peer)
             }
-            Some(proposer) => proposer.aggregators.try_subscribe(peer, context.now),
+            Some(proposer) => proposer.aggregators.try_assign_fallback(peer, context.now),
             None => {
                 context.get_proposer() == Some(peer) || context.get_region_peers().contains(peer)
             }

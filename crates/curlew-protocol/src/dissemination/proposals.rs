@@ -97,7 +97,7 @@ impl Dissemination {
             take_unsent(
                 store,
                 &batch.get_id(),
-                self.proposer.as_ref()?.aggregators.get_suppliers(),
+                self.proposer.as_ref()?.aggregators.get_batch_recipients(),
             )
         };
         batches.iter().filter_map(store_batch).collect()
@@ -115,7 +115,8 @@ impl Dissemination {
     ) -> Option<SignedProposal> {
         let selection = &mut self.proposer.as_mut()?.aggregators;
         let aggregators = selection.assign_aggregators(context, links, header.height);
-        let (recipients, suppliers) = (selection.get_recipients(), selection.get_suppliers());
+        let (recipients, batch_recipients) =
+            (selection.get_recipients(), selection.get_batch_recipients());
         let batch_ids: Vec<_> = batches.iter().map(Batch::get_id).collect();
         let batch_hash = compute_batch_hash(batch_ids.iter().copied());
         let signed = SignedProposal::sign(
@@ -136,13 +137,16 @@ impl Dissemination {
         for batch in batches {
             store.name_batch(batch.get_id(), context.now);
         }
-        let last = unsent.pop_if(|(to, _)| *to == suppliers);
+        let last = unsent.pop_if(|(to, _)| *to == batch_recipients);
         proposal.batches.extend(last.map(|(_, body)| body));
         send_unsent(context, &unsent);
         proposal.is_for_region = true;
-        (context.outbox).multicast(suppliers, Message::Proposal(proposal.clone()));
+        (context.outbox).multicast(batch_recipients, Message::Proposal(proposal.clone()));
         (proposal.batches).retain(|body| body.get_byte_count() <= INLINE_BATCH_BYTES);
-        (context.outbox).multicast(recipients - suppliers, Message::Proposal(proposal.clone()));
+        (context.outbox).multicast(
+            recipients - batch_recipients,
+            Message::Proposal(proposal.clone()),
+        );
         if is_direct_height(header.height) {
             // The recipients' copies wait behind the bodies, and a long queue must not look like silence.
             let (term, range) = (context.get_term(), context.get_range());

@@ -212,18 +212,18 @@ impl Links {
     }
 
     /// Returns the peers whose congestion has just ended, and may have dropped messages.
-    pub fn take_relieved_peers(&mut self, context: &Context) -> NodeSet {
-        let mut relieved = NodeSet::default();
+    pub fn take_uncongested_peers(&mut self, context: &Context) -> NodeSet {
+        let mut uncongested = NodeSet::default();
         for (peer, link) in (0..).zip(&mut self.links) {
             if context.congested_peers.contains(peer) {
                 link.congested_since.get_or_insert(context.now);
             } else if let Some(since) = link.congested_since.take()
                 && context.now >= since + LOSSY_CONGESTION_INTERVAL
             {
-                relieved.insert(peer);
+                uncongested.insert(peer);
             }
         }
-        relieved
+        uncongested
     }
 
     pub fn mark_down(&mut self, peer: NodeIndex) {

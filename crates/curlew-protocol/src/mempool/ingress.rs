@@ -40,7 +40,7 @@ impl Ingress {
         }
     }
 
-    /// Answers the requests that are decided or refused, and returns the others. `obstacle` says
+    /// Answers the requests that are decided or refused, and returns the others. `unavailable_reason` says
     /// why this node cannot get any request decided.
     pub fn submit_requests(
         &mut self,
@@ -49,7 +49,7 @@ impl Ingress {
         rate_limits: &RateLimits,
         proposed_heights: &RecentIds<Height>,
         mut requests: Vec<Request>,
-        obstacle: Option<String>,
+        unavailable_reason: Option<String>,
     ) -> Vec<Request> {
         requests.retain(|request| !self.deferred.contains_key(&request.get_id()));
         if let Some(view) = safety.get_decided().get_view() {
@@ -59,8 +59,8 @@ impl Ingress {
             send_reply(context, decided, Ok(view.clone()));
         }
         requests.retain(|request| !self.tracker.contains(request));
-        if let Some(obstacle) = obstacle {
-            send_reply(context, requests, Err(Refusal::Unavailable(obstacle)));
+        if let Some(reason) = unavailable_reason {
+            send_reply(context, requests, Err(Refusal::Unavailable(reason)));
             return Vec::new();
         }
         let table = safety.get_chain().get_tip_table();

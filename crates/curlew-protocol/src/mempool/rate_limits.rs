@@ -3,7 +3,7 @@
 //! Every node charges each decided request to its operator, so all have about the same balances. An
 //! ingress admits while the balance covers its own undecided requests. Several may do so at once, so
 //! the proposer checks again, with one second of credit. Whenever it drops a request, all nodes soon
-//! see the operator in debt, and so do not take the missing request for censorship.
+//! see the operator's negative balance, and so do not take the missing request for censorship.
 //!
 //! One large request can leave a deficit that lasts for minutes. A node logs such deficits, which
 //! covers restarts and epoch changes, and learns them from its peers, which covers a lost disk and
@@ -202,7 +202,7 @@ mod tests {
     }
 
     #[test]
-    fn keep_operator_out_of_debt_when_its_request_is_repeated() {
+    fn keep_balance_positive_when_request_is_repeated() {
         let (mut context, request) = (build_context(0), sign_withdrawal(1));
         let requests = vec![request.clone(); 2 * get_rate(&context) as usize];
         let mut limits = RateLimits::new(&context.cluster);

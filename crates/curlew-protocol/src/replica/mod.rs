@@ -140,12 +140,17 @@ impl Replica {
     }
 
     fn submit_requests(&mut self, requests: Vec<Request>) {
-        let obstacle = self.find_obstacle();
-        (self.mempool).submit_requests(&mut self.context, &self.safety, requests, obstacle);
+        let unavailable_reason = self.find_unavailable_reason();
+        (self.mempool).submit_requests(
+            &mut self.context,
+            &self.safety,
+            requests,
+            unavailable_reason,
+        );
     }
 
     /// Returns why this node cannot get any request decided.
-    fn find_obstacle(&self) -> Option<String> {
+    fn find_unavailable_reason(&self) -> Option<String> {
         let (links, cluster) = (&self.links, &self.context.cluster);
         let quorum = cluster.get_quorum();
         if !links.has_quorum() && !self.safety.is_entering_epoch(self.context.now) {
@@ -303,9 +308,9 @@ impl Replica {
         {
             self.mempool.record_congestion(self.context.now);
         }
-        let relieved_peers = self.links.take_relieved_peers(&self.context);
-        if !relieved_peers.is_empty() && !self.pacemaker.is_progressing(&self.context) {
-            (self.dissemination).renew_fetches(self.mempool.lend_store(), relieved_peers);
+        let uncongested_peers = self.links.take_uncongested_peers(&self.context);
+        if !uncongested_peers.is_empty() && !self.pacemaker.is_progressing(&self.context) {
+            (self.dissemination).renew_fetches(self.mempool.lend_store(), uncongested_peers);
         }
         let has_quorum = self.has_voting_quorum();
         (self.mempool).poll(&mut self.context, &self.safety, &self.links, has_quorum);

@@ -24,8 +24,8 @@ struct NodeRecord {
     voted_at: Option<Duration>,
     /// When the node last failed as aggregator.
     failed_at: Option<Duration>,
-    /// The duration of the node's last subscription, even if another node has replaced it.
-    subscription: HoldTimer,
+    /// The duration of the node's last period as fallback aggregator, even if another node has replaced it.
+    fallback_timer: HoldTimer,
 }
 
 /// One region's response to one direct proposal.
@@ -51,16 +51,16 @@ struct Region {
     aggregators: NodeSet,
     /// The one aggregator that gets the batches. Copies for the others would triple the traffic of
     /// the proposer and the region just when a backlog needs it.
-    supplier: NodeSet,
+    primary: NodeSet,
     samples: VecDeque<Sample>,
     /// The votes that were on time in the last finished sample.
     vote_count: usize,
     /// When the region last sent a partial certificate.
     delivered_at: Duration,
     redundancy: HoldTimer,
-    /// A node that has had to fetch, and gets proposals and batches like the supplier.
-    subscriber: NodeSet,
-    subscribed_at: Duration,
+    /// A node that has had to fetch, and gets proposals and batches like the primary aggregator.
+    fallback: NodeSet,
+    fallback_assigned_at: Duration,
 }
 
 pub(in crate::dissemination) struct Aggregators {
@@ -68,57 +68,57 @@ pub(in crate::dissemination) struct Aggregators {
     nodes: Vec<NodeRecord>,
     regions: Vec<Region>,
     recipients: NodeSet,
-    suppliers: NodeSet,
+    batch_recipients: NodeSet,
 }
 
 impl Aggregators {
     pub fn new(cluster: Arc<Cluster>, inherited: NodeSet) -> Self {
         let regions = (0..cluster.get_region_count()).map(|index| Region {
             aggregators: inherited & cluster.get_region_nodes(index),
-            supplier: NodeSet::default(),
+            primary: NodeSet::default(),
             samples: VecDeque::new(),
             vote_count: cluster.get_region_nodes(index).len(),
             delivered_at: Duration::ZERO,
             redundancy: HoldTimer::default(),
-            subscriber: NodeSet::default(),
-            subscribed_at: Duration::ZERO,
+            fallback: NodeSet::default(),
+            fallback_assigned_at: Duration::ZERO,
         });
         Self {
             nodes: vec![NodeRecord::default(); cluster.get_node_count()],
             regions: regions.collect(),
             recipients: NodeSet::default(),
-            suppliers: NodeSet::default(),
+            batch_recipients: NodeSet::default(),
             cluster,
         }
     }
 
-    /// Returns the aggregators and the subscribers, without the proposer.
+    /// Returns the aggregators and the fallback aggregators, without the proposer.
     pub fn get_recipients(&self) -> NodeSet {
         self.recipients
     }
 
-    /// Returns the recipients that also get the batches: one aggregator per region, and the subscribers.
-    pub fn get_suppliers(&self) -> NodeSet {
-        self.suppliers
+    /// Returns the recipients that also get the batches: the primary and fallback aggregators.
+    pub fn get_batch_recipients(&self) -> NodeSet {
+        self.batch_recipients
     }
 
-    /// Returns whether `node`, which lacks proposals or batches, is or becomes a supplier.
+    /// Returns whether `node`, which lacks proposals or batches, is or becomes a batch recipient.
     ///
-    /// One honest subscriber supplies the whole region, and more would worsen a delay that comes from
+    /// One honest fallback aggregator serves the whole region, and more would worsen a delay that comes from
     /// congestion. So it is replaced instead, once per round trip. A replaced node must wait for the
-    /// end of its subscription, which doubles, so each faulty node displaces honest ones ever less often.
-    pub fn try_subscribe(&mut self, node: NodeIndex, now: Duration) -> bool {
+    /// end of its `fallback_timer`, which doubles, so each faulty node displaces honest ones ever less often.
+    pub fn try_assign_fallback(&mut self, node: NodeIndex, now: Duration) -> bool {
         let region = &mut self.regions[self.cluster.get_region(node)];
-        let subscription = &mut self.nodes[usize::from(node)].subscription;
+        let fallback_timer = &mut self.nodes[usize::from(node)].fallback_timer;
         let may_replace =
-            now >= region.subscribed_at + RETRY_TIMEOUT && !subscription.is_active(now);
-        if !self.suppliers.contains(node) && (region.subscriber.is_empty() || may_replace) {
-            subscription.restart(now);
-            (region.subscriber, region.subscribed_at) = (NodeSet::from_node(node), now);
+            now >= region.fallback_assigned_at + RETRY_TIMEOUT && !fallback_timer.is_active(now);
+        if !self.batch_recipients.contains(node) && (region.fallback.is_empty() || may_replace) {
+            fallback_timer.restart(now);
+            (region.fallback, region.fallback_assigned_at) = (NodeSet::from_node(node), now);
             self.recipients.insert(node);
-            self.suppliers.insert(node);
+            self.batch_recipients.insert(node);
         }
-        self.suppliers.contains(node)
+        self.batch_recipients.contains(node)
     }
 
     /// Chooses the aggregators for the proposal at `height`, and starts measuring their response.
@@ -128,7 +128,7 @@ impl Aggregators {
         links: &Links,
         height: Height,
     ) -> NodeSet {
-        let (mut aggregators, mut suppliers) = (NodeSet::default(), NodeSet::default());
+        let (mut aggregators, mut batch_recipients) = (NodeSet::default(), NodeSet::default());
         for index in 0..self.regions.len() {
             let members = self.cluster.get_region_nodes(index);
             let connected = members & (links.get_peers() | NodeSet::from_node(context.node));
@@ -153,14 +153,16 @@ impl Aggregators {
                 );
 
             let others = chosen & context.get_other_nodes();
-            if (self.regions[index].supplier & others).is_empty() {
-                self.regions[index].supplier = self.choose_nodes(context, others, 1);
+            if (self.regions[index].primary & others).is_empty() {
+                self.regions[index].primary = self.choose_nodes(context, others, 1);
             }
             let region = &mut self.regions[index];
-            region.subscriber = (region.subscriber.iter())
-                .filter(|node| (self.nodes[usize::from(*node)].subscription).is_active(context.now))
+            region.fallback = (region.fallback.iter())
+                .filter(|node| {
+                    (self.nodes[usize::from(*node)].fallback_timer).is_active(context.now)
+                })
                 .collect();
-            suppliers |= region.supplier | region.subscriber;
+            batch_recipients |= region.primary | region.fallback;
             if chosen != previous {
                 region.aggregators = chosen;
                 region.samples.clear();
@@ -177,8 +179,8 @@ impl Aggregators {
             }
             aggregators |= chosen;
         }
-        self.recipients = (aggregators | suppliers) & context.get_other_nodes();
-        self.suppliers = suppliers;
+        self.recipients = (aggregators | batch_recipients) & context.get_other_nodes();
+        self.batch_recipients = batch_recipients;
         aggregators
     }
 

@@ -46,10 +46,10 @@ impl Proposer {
         self.height
     }
 
-    /// Whether the links to most suppliers are congested. Faulty ones can pretend that only for their own.
+    /// Whether the links to most batch recipients are congested. Faulty ones can pretend that only for their own.
     pub fn is_congested(&self, context: &Context) -> bool {
-        let suppliers = self.aggregators.get_suppliers();
-        2 * (suppliers & context.congested_peers).len() > suppliers.len()
+        let batch_recipients = self.aggregators.get_batch_recipients();
+        2 * (batch_recipients & context.congested_peers).len() > batch_recipients.len()
     }
 
     pub fn get_keep_alive_deadline(&self) -> Duration {

@@ -21,7 +21,7 @@ pub(crate) enum Stage {
     Unproposed,
     /// The chain's table at this height holds the batch.
     Proposed(Height),
-    /// The proposer owes none of its requests any more.
+    /// The proposer need not propose any of its requests.
     Settled,
 }
 

@@ -1,6 +1,6 @@
 //! Lanes: each node's own sequence of batches, which reaches the other nodes without the proposer.
 //!
-//! The proposer owes only the batches that a quorum has reported holding. That costs it a small message
+//! The proposer must propose only the batches that a quorum has reported holding. That costs it a small message
 //! at any load, so load cannot look like censorship. Safety depends on no position and no report.
 
 mod lane;

@@ -2,6 +2,7 @@
 //! changes (`docs/history.md`).
 
 mod corrections;
+mod drains;
 mod error;
 mod history;
 mod monitor;

@@ -41,7 +41,7 @@ impl Selection {
         self.operator_id.is_none() || self.operator_id == entry.map(|entry| entry.operator_id)
     }
 
-    fn check_outside_gap(&self, gap: Gap) -> Result<()> {
+    pub(crate) fn check_outside_gap(&self, gap: Gap) -> Result<()> {
         // Both ends of the period are included, and the view at `gap.end` holds all of the gap's changes.
         let since = Some(self.since).filter(|since| *since <= gap.end);
         let until = self.until.filter(|until| *until < gap.end);
@@ -95,7 +95,7 @@ impl RevertPlan {
 
 impl Archive {
     /// Returns the segments from the last one that starts before `since`.
-    fn get_segments_since(&self, since: Time) -> &[Segment] {
+    pub(crate) fn get_segments_since(&self, since: Time) -> &[Segment] {
         let first_index = (self.segments.iter()).rposition(|segment| segment.start < since);
         &self.segments[first_index.unwrap_or(0)..]
     }

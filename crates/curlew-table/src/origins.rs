@@ -159,6 +159,11 @@ impl Table {
             .collect()
     }
 
+    /// Returns how many entries of origins other than `default` the `prefix` has.
+    pub fn count_candidates(&self, prefix: &Prefix) -> usize {
+        (self.iter_narrow_range(KeyRange::from_candidates(prefix, prefix))).count()
+    }
+
     fn iter_narrow_range(&self, range: KeyRange) -> impl Iterator<Item = EncodedRecord<'_>> {
         (self.get_root_node().find_enclosing_subtree(&range)).iter_records(range)
     }

@@ -3,13 +3,15 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
+use curlew_storage::FileDisk;
 use curlew_table::{DrainState, DrainTarget, Record};
-use curlew_types::{ControlUpdate, MIN_LEASE_S, sign_control_request};
+use curlew_types::{ControlUpdate, MIN_LEASE_S, WireRequest, sign_control_request};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep_until};
 
 use super::Writer;
+use super::undecided::RecordDirectory;
 use crate::{Commit, Error, Result};
 
 /// A lease survives the loss of two consecutive renewals.
@@ -29,12 +31,10 @@ impl Writer {
         .map_err(Error::from_invalid_request)
     }
 
-    async fn submit_control(&self, update: ControlUpdate) -> Result<Commit> {
+    fn sign_control(&self, update: ControlUpdate) -> Result<WireRequest> {
         self.check_control(update)?;
-        let request = sign_control_request(self.client.get_cluster(), &self.key, update);
-        (self.client)
-            .submit_request(request.map_err(Error::from_invalid_request)?)
-            .await
+        sign_control_request(self.client.get_cluster(), &self.key, update)
+            .map_err(Error::from_invalid_request)
     }
 
     /// Renews the lease of this writer's origin once. The outcome is `Superseded` if another renewal
@@ -47,11 +47,11 @@ impl Writer {
 
     /// Like [`Self::renew_lease`], for a caller that holds a view with the lease clock `clock_ms`.
     pub async fn renew_lease_at(&self, clock_ms: u64) -> Result<Commit> {
-        self.submit_control(ControlUpdate::Renewal {
+        let request = self.sign_control(ControlUpdate::Renewal {
             origin_id: self.origin_id,
             clock_ms,
-        })
-        .await
+        })?;
+        self.client.submit_request(request).await
     }
 
     pub fn get_renewal_interval(&self) -> Duration {
@@ -87,7 +87,7 @@ impl Writer {
     }
 
     /// Drains or undrains `target`. The request outranks every one that was decided before the call,
-    /// and, by the nodes' clocks, every one that was issued before it.
+    /// every undecided one of this `state_directory`, and by the nodes' clocks every other earlier one.
     pub async fn set_drain(&self, target: DrainTarget, state: DrainState) -> Result<Commit> {
         let issued_at = Instant::now();
         let read_controls = async {
@@ -96,18 +96,42 @@ impl Writer {
         };
         let (controls, issued_us) = tokio::try_join!(read_controls, self.read_time_us(issued_at))
             .map_err(Error::report_lag_as_unavailable)?;
-        let epoch = self.client.get_cluster().get_epoch();
-        let successor = controls.value.iter().find_map(|record| match record {
-            Record::Drain(other, drain) if *other == target && drain.epoch >= epoch => {
-                Some(drain.version.saturating_add(1))
+        let cluster = self.client.get_cluster();
+        let name = format!("{}.drains.undecided", cluster.get_file().cluster_id);
+        let records = RecordDirectory::new(FileDisk::share(
+            &self.client.get_state_directory().join(name),
+        ));
+        let get_version = |record: &Record| match record {
+            Record::Drain(other, drain) if *other == target => {
+                Some((drain.epoch >= cluster.get_epoch()).then_some(drain.version))
             }
             _ => None,
-        });
-        self.submit_control(ControlUpdate::Drain {
+        };
+        let mut version = controls
+            .value
+            .iter()
+            .filter_map(get_version)
+            .max()
+            .flatten();
+        let mut request_ids = Vec::new();
+        for request in records.read_all_requests() {
+            if let Some(recorded) = request
+                .iter_records()
+                .find_map(|record| get_version(&record))
+            {
+                version = version.max(recorded);
+                request_ids.push(request.get_id());
+            }
+        }
+        let request = self.sign_control(ControlUpdate::Drain {
             target,
-            version: issued_us.max(successor.unwrap_or(0)),
+            version: issued_us.max(version.map_or(0, |version| version.saturating_add(1))),
             state,
-        })
-        .await
+        })?;
+        request_ids.push(request.get_id());
+        records.add_request(&request).await;
+        let commit = self.client.submit_request(request).await?;
+        (request_ids.into_iter()).for_each(|id| records.remove_request(id));
+        Ok(commit)
     }
 }

@@ -83,6 +83,27 @@ impl ViewService {
     }
 }
 
+/// Bounds the size of a proof, since a prefix can have 1,024 origins.
+const MAX_PROVEN_CANDIDATE_COUNT: usize = 100_000;
+
+fn check_candidate_count(table: &curlew_table::Table, prefixes: &[Prefix]) -> Result<(), Status> {
+    let mut candidate_count = 0;
+    let prefixes = if table.has_origin_records() {
+        prefixes
+    } else {
+        &[]
+    };
+    for (index, prefix) in prefixes.iter().enumerate() {
+        candidate_count += table.count_candidates(prefix);
+        if candidate_count > MAX_PROVEN_CANDIDATE_COUNT {
+            return Err(Status::invalid_argument(format!(
+                "prefixes have over {MAX_PROVEN_CANDIDATE_COUNT} candidates: ask for the first {index} alone, or set origin_id"
+            )));
+        }
+    }
+    Ok(())
+}
+
 #[tonic::async_trait]
 impl Views for ViewService {
     type SubscribeStream = stream::Empty<Result<ViewUpdate, Status>>;
@@ -134,6 +155,9 @@ impl Views for ViewService {
             && (prefix_count <= 1 || origin_id.is_some() || !view.get_table().has_origin_records());
         let build_response = move || {
             let table = view.get_table();
+            if origin_id.is_none() {
+                check_candidate_count(table, &prefixes)?;
+            }
             let describe_prefix = |prefix: &Prefix| {
                 let selected = match origin_id {
                     None => (selected_table.as_ref()?.get_selector())
@@ -155,17 +179,20 @@ impl Views for ViewService {
                 }
                 None => table.prove_selection(prefixes),
             };
-            Response::new(ProofResponse {
+            Ok(Response::new(ProofResponse {
                 certificate,
                 routes,
                 proof: encode_proof(&proof),
-            })
+            }))
         };
         self.feed.metrics.reads.inc();
         if is_small {
-            Ok(build_response())
+            build_response()
         } else {
-            self.feed.bulk_threads.run_work(&peer, build_response).await
+            self.feed
+                .bulk_threads
+                .run_work(&peer, build_response)
+                .await?
         }
     }
 

@@ -3,6 +3,7 @@
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 
+use anyhow::Context;
 use clap::{Args, Subcommand};
 use curlew_client::{Commit, Error, Writer};
 use curlew_table::{DEFAULT_ORIGIN_ID, DrainState, DrainTarget};
@@ -283,6 +284,34 @@ async fn set_drain(
         save_receipt(Some(&commit.receipt), commit.outcomes[0], path)?;
     }
     print_commit(writer, &commit, options)
+}
+
+/// A step of `curlew route revert`.
+pub async fn restore_drain(
+    target: DrainTarget,
+    state: DrainState,
+    is_dry_run: bool,
+    options: &GlobalOptions,
+) -> anyhow::Result<()> {
+    let writer = open_named_writer(None, options).await?;
+    let update = ControlUpdate::Drain {
+        target,
+        version: 0,
+        state,
+    };
+    let (text, mut fields) = describe_control(update, writer.get_client().get_cluster());
+    writer.check_control(update).context(text.clone())?;
+    if !is_dry_run {
+        return set_drain(&writer, target, state, None, options)
+            .await
+            .context(text);
+    }
+    fields["dry_run"] = json!(true);
+    let line = match options.json {
+        true => fields.to_string(),
+        false => format!("would {text}"),
+    };
+    Ok(output::print_line(line)?)
 }
 
 fn print_commit(writer: &Writer, commit: &Commit, options: &GlobalOptions) -> anyhow::Result<()> {

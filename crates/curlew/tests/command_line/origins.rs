@@ -313,3 +313,110 @@ fn revert_changes_of_every_origin() {
     cluster.run_text(revert, 0);
     assert_eq!(export_rows(&cluster, ""), rows);
 }
+
+#[test]
+fn revert_drains_of_one_operator() {
+    let cluster = start_without_leases();
+    let list_drains = || {
+        let origins = cluster.retry_json("origin list --fresh")["origins"].take();
+        let next_hops = cluster.retry_json("next-hop list --fresh")["next_hops"].take();
+        let next_hops = (next_hops.as_array().unwrap().iter())
+            .map(|drain| json!([drain["next_hop"], drain["to"]]));
+        json!([
+            origins[0]["state"],
+            origins[1]["state"],
+            Value::from_iter(next_hops)
+        ])
+    };
+    cluster.retry_json("origin drain origin-2");
+    cluster.retry_json("next-hop drain 192.0.2.1 --to 192.0.2.9");
+    let _archiver = start_archiver(&cluster, "");
+    let operator = crate::bgp::create_operator_option(&cluster, 1);
+    for command in [
+        "origin drain origin-1",
+        "origin undrain origin-2",
+        "next-hop drain 192.0.2.1 --to 192.0.2.66",
+        "next-hop drain 192.0.2.2",
+        "next-hop drain 192.0.2.3 --to 192.0.2.66",
+    ] {
+        cluster.retry_json(&format!("{command} {operator}"));
+    }
+    // This later change of another operator stays.
+    cluster.retry_json("next-hop drain 192.0.2.3");
+    let (revert, drains) = (
+        "route revert --operator 1 --since 15m --archive archive",
+        list_drains(),
+    );
+    cluster.run_text(&format!("{revert} --dry-run"), 0);
+    assert_eq!(list_drains(), drains);
+    cluster.run_text(&format!("{revert} --origin origin-1"), 0);
+    assert_eq!(list_drains(), json!(["live", "live", drains[2]]));
+    cluster.run_text(revert, 0);
+    let next_hops = json!([["192.0.2.1", "192.0.2.9"], ["192.0.2.3", null]]);
+    assert_eq!(list_drains(), json!(["live", "drained", next_hops]));
+}
+
+/// The table's version is far in the future, so that only the record can order the two commands.
+#[test]
+fn outrank_undecided_drain_of_same_state_directory() {
+    let cluster = start_without_leases();
+    let config = curlew_client::ClientConfig::load(&cluster.get_path("net/client.toml")).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _context = runtime.enter();
+    cluster.retry_json("origin list");
+    let client = curlew_client::Client::from_config(&config, None).unwrap();
+    let sign_drain = |version, state| {
+        let target = curlew_table::DrainTarget::Origin(1);
+        let update = curlew_types::ControlUpdate::Drain {
+            target,
+            version,
+            state,
+        };
+        let key = config.load_operator_key().unwrap();
+        curlew_types::sign_control_request(client.get_cluster(), &key, update).unwrap()
+    };
+    let version = 1 << 60;
+    let decided = sign_drain(version, curlew_table::DrainState::Undrained);
+    runtime.block_on(client.submit_request(decided)).unwrap();
+    // What a command leaves that ends without a receipt.
+    let undecided = sign_drain(version + 1, curlew_table::DrainState::Drained);
+    let cluster_id = client.get_cluster().get_file().cluster_id;
+    let directory = config
+        .state_directory
+        .join(format!("{cluster_id}.drains.undecided"));
+    std::fs::create_dir_all(&directory).unwrap();
+    let name = format!("{}.request", undecided.get_id());
+    std::fs::write(directory.join(name), undecided.get_bytes()).unwrap();
+
+    cluster.retry_json("origin undrain origin-1");
+    let commit = runtime.block_on(client.submit_request(undecided)).unwrap();
+    assert_eq!(commit.outcomes, [curlew_types::Outcome::Superseded]);
+    assert_eq!(std::fs::read_dir(directory).unwrap().count(), 0);
+}
+
+#[test]
+fn refuse_read_of_too_many_candidates() {
+    let cluster = TestCluster::start("--nodes 4 --origins 11");
+    for origin in 1..=11 {
+        add_route(&cluster, PREFIX, "192.0.2.1", &format!("origin-{origin}"));
+    }
+    let config = curlew_client::ClientConfig::load(&cluster.get_path("net/client.toml")).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = curlew_client::Client::from_config(&config, None).unwrap();
+        let prefixes = vec![PREFIX.parse().unwrap(); 10_000];
+        let error = client
+            .read_candidates(&prefixes, Default::default())
+            .await
+            .err()
+            .unwrap();
+        assert!(
+            error.to_string().contains("ask for the first 9090 alone"),
+            "{error}"
+        );
+        client
+            .read_candidates(&prefixes[..9090], Default::default())
+            .await
+            .unwrap();
+        client.read_origin_entries(1, &prefixes).await.unwrap();
+    });
+}

@@ -6,7 +6,9 @@ use std::path::PathBuf;
 use clap::Args;
 use curlew_archive::{Archive, Selection, Time, TimeExpression};
 use curlew_client::ClientConfig;
-use curlew_table::{DEFAULT_ORIGIN_ID, OriginId, OriginTable, Prefix, Route};
+use curlew_table::{
+    DEFAULT_ORIGIN_ID, DrainState, DrainTarget, OriginId, OriginTable, Prefix, Route,
+};
 use curlew_types::OperatorId;
 use serde_json::json;
 
@@ -16,6 +18,7 @@ use super::revert_period::RevertPeriod;
 use super::rewrite::Rewrite;
 use super::{describe_route, format_prefixes};
 use crate::commands::archive::describe_gaps;
+use crate::commands::origin::restore_drain;
 use crate::exit::Failure;
 use crate::{GlobalOptions, output};
 
@@ -53,8 +56,41 @@ pub async fn revert_changes(
     let period =
         RevertPeriod::resolve_times(times, arguments.operator, now, &config.state_directory)?;
     let origin_ids = list_origins(&arguments, period.selection, &first).await?;
+    let drains = plan_drains(&arguments, period.selection, &first).await?;
     let revert = async |rewrite| revert_origin(&arguments, &period, rewrite).await;
-    rewrite_origins(first, origin_ids, arguments.dry_run, options, revert).await
+    let mut result = rewrite_origins(first, origin_ids, arguments.dry_run, options, revert).await;
+    // After the routes, so that no traffic returns to an origin that still has wrong ones.
+    for (target, state) in drains {
+        match (
+            restore_drain(target, state, arguments.dry_run, options).await,
+            &result,
+        ) {
+            (Err(error), Err(_)) => output::print_notice(format!("error: {error:#}")),
+            (Err(error), Ok(())) => result = Err(error),
+            (Ok(()), _) => {}
+        }
+    }
+    result
+}
+
+async fn plan_drains(
+    arguments: &RevertArguments,
+    selection: Selection,
+    rewrite: &Rewrite,
+) -> anyhow::Result<BTreeMap<DrainTarget, DrainState>> {
+    let (cluster, view) = (rewrite.get_cluster(), rewrite.get_view());
+    if !view.get_table().has_origin_records() {
+        return Ok(BTreeMap::new());
+    }
+    let named_id = (arguments.origin.as_ref()).map(|_| rewrite.get_table().get_origin_id());
+    let is_included = |target| match target {
+        DrainTarget::Origin(id) => {
+            cluster.get_origin(id).is_some() && named_id.is_none_or(|named| named == id)
+        }
+        DrainTarget::NextHop(_) => named_id.is_none(),
+    };
+    let archive = open_archive(arguments, rewrite).await?;
+    Ok(archive.plan_drain_revert(selection, view, is_included)?)
 }
 
 async fn open_archive(arguments: &RevertArguments, rewrite: &Rewrite) -> anyhow::Result<Archive> {

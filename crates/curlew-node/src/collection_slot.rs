@@ -51,7 +51,7 @@ impl CollectionSlot {
 
 #[cfg(test)]
 mod tests {
-    use curlew_table::Table;
+    use curlew_table::{Collection, Table};
 
     use super::*;
 
@@ -59,7 +59,13 @@ mod tests {
     async fn free_collection_only_at_end_of_its_own_lifetime() {
         let slot = CollectionSlot::default();
         let replace_collection = |lifetime| {
-            slot.replace_collection(Some(PreparedCollection::new(Table::default(), 2)), lifetime)
+            slot.replace_collection(
+                Some(PreparedCollection::new(
+                    Table::default(),
+                    Collection::from_epoch(2),
+                )),
+                lifetime,
+            )
         };
         let first_expiry = replace_collection(Duration::ZERO);
         replace_collection(Duration::from_secs(3600));

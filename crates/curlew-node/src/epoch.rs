@@ -267,6 +267,7 @@ impl Host {
             pinned_table: Arc::default(),
             has_ended: Arc::default(),
             collection: Default::default(),
+            plan: Arc::default(),
         }
     }
 

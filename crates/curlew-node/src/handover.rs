@@ -9,10 +9,10 @@ use std::sync::Arc;
 
 use curlew_protocol::{Deficits, DurableState, EpochChange, LogRecord, RateLimitState};
 use curlew_storage::files;
-use curlew_table::{Delta, PreparedCollection, Table};
+use curlew_table::{Collection, Delta, PreparedCollection, Table};
 use curlew_types::frame::{FileFormat, Framing, HeaderError};
 use curlew_types::{
-    Author, BootNonce, Cluster, ClusterFile, Decided, Hash, NodeIndex, Request, StartingTable, View,
+    Author, BootNonce, Cluster, Decided, Hash, NodeIndex, Request, StartingTable, View,
 };
 use parking_lot::Mutex;
 
@@ -142,14 +142,10 @@ impl Handover {
         cluster: &Cluster,
         node: Option<NodeIndex>,
     ) -> (LogRecord, EnteredEpoch) {
-        let ClusterFile {
-            starting_root,
-            minimum_request_epoch,
-            ..
-        } = *cluster.get_file();
+        let file = cluster.get_file();
         let previous = cluster.select_epoch(self.cluster_hash).get_file();
-        let raised_epoch = Some(minimum_request_epoch)
-            .filter(|_| previous.epoch < cluster.get_file().get_minimum_table_epoch());
+        let collection =
+            (previous.epoch < file.get_minimum_table_epoch()).then(|| file.build_collection());
         // A named disk is the member's first in this epoch, like a genesis disk.
         let is_named = |node| {
             stored
@@ -160,19 +156,20 @@ impl Handover {
         // After a drain, the empty delta that came with the plan gives the starting table.
         let complete = stored.into_iter().rev().find_map(|stored| {
             let sealed_table = self.decided.get_table().join_delta(&stored.delta);
-            let table = collect_tombstones(&sealed_table, raised_epoch, &mut self.collection);
-            (table.get_root() == starting_root).then_some((stored.delta, sealed_table, table))
+            let table =
+                collect_tombstones(&sealed_table, collection.as_ref(), &mut self.collection);
+            (table.get_root() == file.starting_root).then_some((stored.delta, sealed_table, table))
         });
         let (change, sealed_table, table) = match complete {
             Some((delta, sealed_table, table)) => {
                 let tables = has_unfinished_snapshot.then_some((&sealed_table, &table));
                 (
-                    build_change(delta, raised_epoch, tables),
+                    build_change(delta, collection, tables),
                     Some(sealed_table),
                     table,
                 )
             }
-            None if raised_epoch.is_some() => (EpochChange::Discard, None, Table::default()),
+            None if collection.is_some() => (EpochChange::Discard, None, Table::default()),
             None => {
                 let change = build_change(Delta::default(), None, None);
                 (change, None, self.decided.get_table().clone())
@@ -292,18 +289,18 @@ impl Handover {
     }
 }
 
-/// Returns `table` without the tombstones below `minimum_request_epoch`, if there is one.
+/// Returns `table` after `collection`, if there is one.
 pub(crate) fn collect_tombstones(
     table: &Table,
-    minimum_request_epoch: Option<u64>,
+    collection: Option<&Collection>,
     prepared: &mut Option<PreparedCollection>,
 ) -> Table {
-    match (minimum_request_epoch, prepared) {
+    match (collection, prepared) {
         (None, _) => table.clone(),
-        (Some(epoch), Some(prepared)) if prepared.get_minimum_epoch() == epoch => {
+        (Some(collection), Some(prepared)) if prepared.get_collection() == collection => {
             prepared.collect_from(table)
         }
-        (Some(epoch), _) => table.remove_tombstones(epoch),
+        (Some(collection), _) => table.collect_records(collection),
     }
 }
 
@@ -312,15 +309,21 @@ pub(crate) fn collect_tombstones(
 /// `snapshot_tables` are the tables before and after the collection, and the change repeats them.
 fn build_change(
     mut delta: Delta,
-    minimum_request_epoch: Option<u64>,
+    collection: Option<Collection>,
     snapshot_tables: Option<(&Table, &Table)>,
 ) -> EpochChange {
     if let Some((sealed_table, collected_table)) = snapshot_tables {
         delta = delta.merge(&sealed_table.diff(collected_table));
     }
-    EpochChange::Join {
-        delta: Arc::new(delta),
-        minimum_request_epoch,
+    let delta = Arc::new(delta);
+    match collection {
+        Some(collection) if !collection.removed_origin_ids.is_empty() => {
+            EpochChange::JoinAndCollect { delta, collection }
+        }
+        _ => EpochChange::Join {
+            delta,
+            minimum_request_epoch: collection.map(|collection| collection.minimum_epoch),
+        },
     }
 }
 
@@ -342,9 +345,9 @@ mod tests {
             Table::from_iter([Record::Route("192.0.2.0/24".parse().unwrap(), entry)])
         };
         let sealed_table = build_table(2, None);
-        let starting_table = collect_tombstones(&sealed_table, Some(2), &mut None);
+        let starting_table = sealed_table.remove_tombstones(2);
         let tables = Some((&sealed_table, &starting_table));
-        let change = build_change(Delta::default(), Some(2), tables);
+        let change = build_change(Delta::default(), Some(Collection::from_epoch(2)), tables);
         assert_eq!(starting_table.get_entry_count(), 0);
         let replayed = build_table(1, Some(Route::new(&[[192, 0, 2, 1].into()], 0).unwrap()));
         assert_eq!(

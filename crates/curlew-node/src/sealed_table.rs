@@ -1,7 +1,7 @@
 //! Rebuilds the tables that a coordinator sends (`docs/protocol.md` section 10, step 2). No I/O.
 
 use curlew_rpc::proto::{CertifiedDelta, StoreStartingTableRequest};
-use curlew_table::{Delta, PreparedCollection, Table};
+use curlew_table::{Collection, Delta, OriginId, PreparedCollection, Table};
 use curlew_types::{
     Cluster, Decided, Hash, WireRequest, decode_optional_certificate, verify_pending_requests,
 };
@@ -32,7 +32,7 @@ pub fn rebuild_sealed_table(
     cluster: &Cluster,
     decided: &Decided,
     request: &StoreStartingTableRequest,
-    collection: &mut Option<PreparedCollection>,
+    prepared: &mut Option<PreparedCollection>,
 ) -> StepResult<Table> {
     let message = request.decided.as_ref().ok_or("decided is missing")?;
     let newer = build_decided(cluster, decided, message)?;
@@ -40,8 +40,14 @@ pub fn rebuild_sealed_table(
     let pending: Vec<WireRequest> = borsh::from_slice(&request.pending)?;
     verify_pending_requests(&pending, cluster, base.get_height().epoch)?;
     let table = (base.get_table()).join_records(pending.iter().flat_map(WireRequest::iter_records));
-    let actual =
-        collect_tombstones(&table, request.raised_minimum_request_epoch, collection).get_root();
+    let removed_origin_ids = (request.removed_origin_ids.iter())
+        .map(|id| OriginId::try_from(*id))
+        .collect::<Result<_, _>>()?;
+    let collection = (request.raised_minimum_request_epoch).map(|minimum_epoch| Collection {
+        minimum_epoch,
+        removed_origin_ids,
+    });
+    let actual = collect_tombstones(&table, collection.as_ref(), prepared).get_root();
     let expected: Hash = borsh::from_slice(&request.starting_root)?;
     if actual != expected {
         return Err(

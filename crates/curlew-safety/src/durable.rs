@@ -79,19 +79,29 @@ pub enum EpochChange {
     },
     /// The table may hold routes whose tombstones have been collected.
     Discard,
+    /// Like `Join`, for a collection that also removes origins.
+    JoinAndCollect {
+        #[borsh(serialize_with = "write_delta", deserialize_with = "read_delta")]
+        delta: Arc<Delta>,
+        collection: curlew_table::Collection,
+    },
 }
 
 impl EpochChange {
     pub fn apply(&self, table: &Table) -> Table {
-        let Self::Join {
-            delta,
-            minimum_request_epoch,
-        } = self
-        else {
-            return Table::default();
-        };
-        let table = table.join_delta(delta);
-        minimum_request_epoch.map_or(table.clone(), |epoch| table.remove_tombstones(epoch))
+        match self {
+            Self::Join {
+                delta,
+                minimum_request_epoch,
+            } => {
+                let table = table.join_delta(delta);
+                minimum_request_epoch.map_or(table.clone(), |epoch| table.remove_tombstones(epoch))
+            }
+            Self::Discard => Table::default(),
+            Self::JoinAndCollect { delta, collection } => {
+                table.join_delta(delta).collect_records(collection)
+            }
+        }
     }
 }
 

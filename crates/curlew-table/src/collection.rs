@@ -1,38 +1,83 @@
-//! A tombstone collection that is computed ahead of time, while the table still grows.
+//! What a tombstone collection removes, and its computation ahead of time, while the table still grows.
 
-use crate::Table;
+use borsh::{BorshDeserialize, BorshSerialize};
 
-/// Gives the result of [`Table::remove_tombstones`] in time proportional to the table's changes.
+use crate::encoding::EncodedRecord;
+use crate::key::{LEASE_KIND, ORIGIN_DRAIN_KIND};
+use crate::{Delta, OriginId, Table};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Collection {
+    /// The tombstones of earlier epochs are removed.
+    pub minimum_epoch: u64,
+    /// Sorted. All candidates, leases and drains of these origins are removed.
+    pub removed_origin_ids: Vec<OriginId>,
+}
+
+impl Collection {
+    pub fn from_epoch(minimum_epoch: u64) -> Self {
+        Self {
+            minimum_epoch,
+            removed_origin_ids: Vec::new(),
+        }
+    }
+
+    pub(crate) fn removes_record(&self, record: EncodedRecord) -> bool {
+        self.removes_origin_of(record) || record.is_expired_tombstone(self.minimum_epoch)
+    }
+
+    fn removes_origin_of(&self, record: EncodedRecord) -> bool {
+        let get_origin_id = || match record.get_key() {
+            &[LEASE_KIND | ORIGIN_DRAIN_KIND, high, low] => {
+                Some(OriginId::from_be_bytes([high, low]))
+            }
+            _ => Some(record.get_origin_id()).filter(|id| *id != crate::DEFAULT_ORIGIN_ID),
+        };
+        !self.removed_origin_ids.is_empty()
+            && get_origin_id().is_some_and(|id| self.removed_origin_ids.binary_search(&id).is_ok())
+    }
+}
+
+/// Gives the result of [`Table::collect_records`] in time proportional to the table's changes.
 pub struct PreparedCollection {
-    minimum_epoch: u64,
+    collection: Collection,
     base: Table,
     collected: Table,
 }
 
 impl PreparedCollection {
     /// Takes as long as the collection itself.
-    pub fn new(base: Table, minimum_epoch: u64) -> Self {
+    pub fn new(base: Table, collection: Collection) -> Self {
         Self {
-            collected: base.remove_tombstones(minimum_epoch),
-            minimum_epoch,
+            collected: base.collect_records(&collection),
+            collection,
             base,
         }
     }
 
-    pub fn get_minimum_epoch(&self) -> u64 {
-        self.minimum_epoch
+    pub fn get_collection(&self) -> &Collection {
+        &self.collection
     }
 
-    /// Returns `table` without its tombstones of epochs below the minimum, and makes it the base.
-    /// That is fast if it dominates the base, and has gained no such tombstone.
+    /// Returns `table` after the collection, and makes it the base. That is fast if it dominates the
+    /// base, and has gained no expired tombstone.
     pub fn collect_from(&mut self, table: &Table) -> Table {
-        let growth = table.dominates(&self.base).then(|| table.diff(&self.base));
+        let collection = &self.collection;
+        let growth = table.dominates(&self.base).then(|| {
+            let delta = table.diff(&self.base);
+            Delta::from_sorted(
+                (delta.iter_encoded()).filter(|record| !collection.removes_origin_of(*record)),
+            )
+        });
         // A join cannot remove the route that such a tombstone supersedes.
-        let growth =
-            growth.filter(|delta| delta.remove_tombstones(self.minimum_epoch).len() == delta.len());
+        let growth = growth.filter(|delta| {
+            !delta
+                .iter_encoded()
+                .any(|record| collection.removes_record(record))
+        });
         self.collected = match growth {
             Some(delta) => self.collected.join_delta(&delta),
-            None => table.remove_tombstones(self.minimum_epoch),
+            None => table.collect_records(collection),
         };
         self.base = table.clone();
         self.collected.clone()
@@ -44,7 +89,7 @@ mod tests {
     use rand::{RngExt, SeedableRng};
 
     use super::*;
-    use crate::{Entry, Prefix, Record, Route};
+    use crate::{Entry, Lease, Prefix, Record, Route};
 
     #[test]
     fn equal_direct_collection_for_any_sequence_of_tables() {
@@ -52,7 +97,11 @@ mod tests {
         let route = Route::new(&[[192, 0, 2, 1].into()], 0).unwrap();
         for _ in 0..200 {
             let mut tables = vec![Table::default()];
-            let mut collection = PreparedCollection::new(Table::default(), 2);
+            let rule = Collection {
+                minimum_epoch: 2,
+                removed_origin_ids: vec![1],
+            };
+            let mut collection = PreparedCollection::new(Table::default(), rule.clone());
             for version in 1..30 {
                 let prefix = Prefix::new([10, 0, 0, rng.random_range(0..6)].into(), 32).unwrap();
                 let entry = Entry {
@@ -63,11 +112,23 @@ mod tests {
                 };
                 // Some tables branch off an earlier one.
                 let parent = &tables[tables.len().saturating_sub(rng.random_range(1..=2))];
-                let table = parent.join_records([Record::Route(prefix, entry)]);
-                assert_eq!(
-                    collection.collect_from(&table).get_root(),
-                    table.remove_tombstones(2).get_root()
-                );
+                let (origin_id, epoch) = (rng.random_range(0..3), entry.epoch);
+                let lease = Lease {
+                    epoch,
+                    clock_ms: version,
+                    operator_id: 0,
+                };
+                let table = parent.join_records([
+                    Record::from_entry(prefix, origin_id, entry),
+                    Record::Lease(rng.random_range(1..3), lease),
+                ]);
+                let is_kept = |record: &Record| match record.clone().into_entry() {
+                    Some((_, id, entry)) => id != 1 && (entry.route.is_some() || entry.epoch == 2),
+                    None => !matches!(record, Record::Lease(1, _)),
+                };
+                let expected = Table::from_iter(table.iter().filter(is_kept)).get_root();
+                assert_eq!(table.collect_records(&rule).get_root(), expected);
+                assert_eq!(collection.collect_from(&table).get_root(), expected);
                 tables.push(table);
             }
         }

@@ -33,7 +33,7 @@ mod table;
 mod version;
 
 pub use chunk::{Chunk, ChunkQuery, MAX_CHUNK_BYTES, MAX_CHUNK_RECORD_COUNT, VerifiedChunk};
-pub use collection::PreparedCollection;
+pub use collection::{Collection, PreparedCollection};
 pub use delta::Delta;
 pub use error::{Error, Result};
 pub use hash::Hash;

@@ -213,8 +213,13 @@ impl Table {
     /// are any, the result is a compact copy, so that dropping this table empties its slabs.
     #[must_use]
     pub fn remove_tombstones(&self, minimum_epoch: u64) -> Table {
+        self.collect_records(&crate::Collection::from_epoch(minimum_epoch))
+    }
+
+    /// Like [`Self::remove_tombstones`], and also removes the records of removed origins.
+    pub fn collect_records(&self, collection: &crate::Collection) -> Table {
         let iter_records = || self.get_root_node().iter_records(KeyRange::FULL);
-        let is_kept = |record: &EncodedRecord| !record.is_expired_tombstone(minimum_epoch);
+        let is_kept = |record: &EncodedRecord| !collection.removes_record(*record);
         if self.get_route_count() == self.get_entry_count() && !self.has_origin_records()
             || iter_records().all(|record| is_kept(&record))
         {

@@ -44,14 +44,17 @@ where
     Err(Error::Unavailable(message).into())
 }
 
-/// Sends `cluster_file` until it is accepted, after the end of `table_delivery`.
+/// Sends `cluster_file` until it is accepted, unless `completion` yields that it has been. An earlier
+/// copy could overtake the starting table.
 pub async fn send_file(
     channel: Channel,
     cluster_file: Bytes,
-    table_delivery: Option<impl Future<Output = ()>>,
+    completion: Option<impl Future<Output = bool>>,
     timeout: Duration,
 ) -> anyhow::Result<()> {
-    OptionFuture::from(table_delivery).await;
+    if OptionFuture::from(completion).await == Some(true) {
+        return Ok(());
+    }
     let request = AddClusterFileRequest { cluster_file };
     retry_call(timeout, || async {
         let mut client = ClusterFilesClient::new(channel.clone());

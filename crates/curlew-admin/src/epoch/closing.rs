@@ -47,6 +47,7 @@ pub struct Closing {
     /// The `decided_height` of each member that has replied without pending requests.
     drained_heights: BTreeMap<NodeIndex, Height>,
     start: Option<Start>,
+    replied_nodes: NodeSet,
     stored_members: NodeSet,
 }
 
@@ -64,6 +65,7 @@ impl Closing {
             replies: SealReplies::default(),
             drained_heights: BTreeMap::new(),
             start: None,
+            replied_nodes: NodeSet::default(),
             stored_members: NodeSet::default(),
         }
     }
@@ -89,6 +91,7 @@ impl Closing {
         if reply.pending.is_empty() && members.iter().any(has_accepted_plan) {
             self.drained_heights.insert(node, reply.decided_height);
         }
+        self.replied_nodes.insert(node);
         let mut outdated = NodeSet::default();
         if self.start.is_none() {
             self.replies.insert(node, reply);
@@ -152,6 +155,12 @@ impl Closing {
             )
     }
 
+    /// Returns whether `member` is a node of the ending epoch that has not replied.
+    pub fn is_reply_missing(&self, member: NodeIndex) -> bool {
+        (self.preparation.members[usize::from(member)].predecessor)
+            .is_some_and(|node| !self.replied_nodes.contains(node))
+    }
+
     /// Returns the call that gives `member` the starting table, unless it holds that or none exists yet.
     pub fn build_store_request(&self, member: NodeIndex) -> Option<StoreStartingTableRequest> {
         let start = (self.start.as_ref()).filter(|_| !self.get_holders().contains(member))?;
@@ -164,13 +173,15 @@ impl Closing {
         let holds_base_table = members[usize::from(member)].holds_base_table;
         let build_request = || StoreStartingTableRequest {
             raised_minimum_request_epoch: plan.get_raised_minimum_request_epoch(),
+            removed_origin_ids: (plan.build_collection().removed_origin_ids.into_iter())
+                .map(u32::from)
+                .collect(),
             decided: Some(match holds_base_table {
                 true => build_delta(&start.table.view, base_table),
                 false => build_delta(&start.table.view, &Table::default()),
             }),
             pending: encode_borsh(&start.table.pending).into(),
             starting_root: encode_borsh(&start.root).into(),
-            ..Default::default()
         };
         let request = &start.requests[usize::from(holds_base_table)];
         Some(request.get_or_init(build_request).clone())

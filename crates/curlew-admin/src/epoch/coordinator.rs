@@ -329,9 +329,12 @@ impl Coordinator {
         };
         let collection_task = (self.plan.get_raised_minimum_request_epoch())
             .filter(|_| !self.plan.has_complete_collection())
-            .map(|epoch| {
-                let table = self.views.borrow().get_table().clone();
-                tokio::task::spawn_blocking(move || PreparedCollection::new(table, epoch))
+            .map(|_| {
+                let (table, collection) = (
+                    self.get_view().get_table().clone(),
+                    self.plan.build_collection(),
+                );
+                tokio::task::spawn_blocking(move || PreparedCollection::new(table, collection))
             });
         let checks = self
             .member_hosts

@@ -30,7 +30,7 @@ use self::calls::{RETRY_INTERVAL, collect_quorum, retry_call, send_file};
 pub use self::closing::{Closing, Member, Preparation};
 use self::coordinator::Coordinator;
 use self::host::find_predecessor;
-use self::sealing::{SealedEpoch, TableDelivery};
+use self::sealing::{PlanCompletion, SealedEpoch};
 use self::signers::{Signers, is_key_reserved};
 use super::build_input_error;
 use super::sign::{get_proof_path, read_proof};
@@ -209,7 +209,7 @@ impl EpochChange {
         let verify = |file: &ClusterFile| {
             Cluster::new(file.clone()).and_then(|next| previous.verify_successor(&next))
         };
-        if verify(&file).is_err() {
+        if file.signatures.is_empty() || verify(&file).is_err() {
             let proof = read_proof(path)?;
             let sign_file = || self.signers.sign_file(&file, &proof, previous);
             file = if sealing.is_some()
@@ -227,10 +227,10 @@ impl EpochChange {
             files::write_atomically(path, file.to_toml())?;
         }
         check_survey()?;
-        let table_deliveries = (sealed.as_ref().zip(sealing.as_ref()))
+        let completions = (sealed.as_ref().zip(sealing.as_ref()))
             .map(|(sealed, sealing)| sealed.send_file(&file, !sealing.keeps_file))
             .unwrap_or_default();
-        let height = start_epoch(client, previous, &file, table_deliveries, &self.options).await?;
+        let height = start_epoch(client, previous, &file, completions, &self.options).await?;
         Ok((file, height))
     }
 }
@@ -258,18 +258,18 @@ async fn start_epoch(
     client: &Client,
     previous: &Cluster,
     file: &ClusterFile,
-    table_deliveries: BTreeMap<NodeIndex, TableDelivery>,
+    completions: BTreeMap<NodeIndex, PlanCompletion>,
     options: &EpochChangeOptions,
 ) -> anyhow::Result<Height> {
     let (connector, timeout) = (client.get_connector(), options.timeout);
     let cluster_file = bytes::Bytes::from(encode_borsh(file));
     let send_to = |node: &NodeInfo, member: Option<NodeIndex>| {
         let channel = connector.connect_identity(node.api_address, node.identity_key)?;
-        let table_delivery = member.and_then(|member| table_deliveries.get(&member).cloned());
+        let completion = member.and_then(|member| completions.get(&member).cloned());
         anyhow::Ok(send_file(
             channel,
             cluster_file.clone(),
-            table_delivery,
+            completion,
             timeout,
         ))
     };

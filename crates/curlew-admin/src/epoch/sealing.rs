@@ -3,23 +3,25 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bytes::Bytes;
 use curlew_rpc::proto;
+use curlew_table::Delta;
 use curlew_types::{
-    BootNonce, ClusterFile, NodeIndex, Seal, SignedSealReply, StartingTable, encode_borsh,
-    encode_starting_root_proof,
+    BootNonce, ClusterFile, NodeIndex, NodeInfo, Seal, SignedSealReply, StartingTable,
+    compute_quorum, encode_borsh, encode_starting_root_proof,
 };
 use futures::future::{BoxFuture, Shared};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::time::Instant;
 
-use super::calls::{RETRY_INTERVAL, build_quorum_error, describe_failure, retry_call};
+use super::calls::{RETRY_INTERVAL, build_quorum_error, describe_failure, retry_call, send_file};
 use super::closing::Closing;
 use super::coordinator::{Coordinator, FetchedReply, build_survivor_error};
 use super::survey::UNREACHABLE_TIMEOUT;
 
-/// Ends when a member has answered the call with both the starting table and the cluster file.
-pub type TableDelivery = Shared<BoxFuture<'static, ()>>;
+/// Yields whether a member has accepted the cluster file through `CompletePlan`.
+pub type PlanCompletion = Shared<BoxFuture<'static, bool>>;
 
 pub struct SealedEpoch<'a> {
     coordinator: &'a Coordinator,
@@ -157,15 +159,15 @@ impl<'a> SealedEpoch<'a> {
             };
             (member, retry_call(coordinator.timeout, call).await)
         };
-        // No call leaves before it is polled.
-        let mut stores: FuturesUnordered<_> = (0..plan.nodes.len() as NodeIndex)
-            .filter_map(|member| {
+        let mut stores = FuturesUnordered::new();
+        if self.closing.get_holders().len() < compute_quorum(plan.nodes.len()) {
+            stores.extend((0..plan.nodes.len() as NodeIndex).filter_map(|member| {
                 Some(store_table(
                     member,
                     self.closing.build_store_request(member)?,
                 ))
-            })
-            .collect();
+            }));
+        }
         let mut failures = Vec::new();
         loop {
             let holder_count = self.closing.get_holders().len();
@@ -196,39 +198,75 @@ impl<'a> SealedEpoch<'a> {
         }
     }
 
+    /// Returns the starting tables that the calls of [`Self::send_file`] give `member`, until one succeeds.
+    fn list_table_attempts(
+        &self,
+        member: NodeIndex,
+    ) -> Vec<Option<proto::StoreStartingTableRequest>> {
+        let Some(request) = self.closing.build_store_request(member) else {
+            return vec![None];
+        };
+        let mut attempts = vec![Some(request.clone())];
+        // A member whose seal reply is still on its way has most likely decided the view.
+        if self.closing.is_reply_missing(member) {
+            let decided = (request.decided).map(|decided| proto::CertifiedDelta {
+                delta: Delta::default().encode().into(),
+                ..decided
+            });
+            attempts.insert(
+                0,
+                Some(proto::StoreStartingTableRequest { decided, ..request }),
+            );
+        }
+        attempts
+    }
+
     /// Sends the signed `file` over the open connections, since handshakes would add two round trips to
-    /// the commit gap. A member that may lack the starting table gets both in one call, and no other
-    /// copy of the file until that call has ended. Returns those calls by member.
+    /// the commit gap. If `has_sent_plan`, each member first gets only what its plan lacks, with the
+    /// starting table if it may need that. Returns those calls by member.
     pub fn send_file(
         &self,
         file: &ClusterFile,
-        is_own_file: bool,
-    ) -> BTreeMap<NodeIndex, TableDelivery> {
-        let (coordinator, mut deliveries) = (self.coordinator, BTreeMap::new());
-        let (cluster_file, timeout) = (bytes::Bytes::from(encode_borsh(file)), coordinator.timeout);
+        has_sent_plan: bool,
+    ) -> BTreeMap<NodeIndex, PlanCompletion> {
+        let (coordinator, mut completions) = (self.coordinator, BTreeMap::new());
+        let (cluster_file, timeout) = (Bytes::from(encode_borsh(file)), coordinator.timeout);
+        let encode_nonce =
+            |node: &NodeInfo| Bytes::from_iter(node.boot_nonce.into_iter().flatten());
+        let request = proto::CompletePlanRequest {
+            starting_root: encode_borsh(&file.starting_root).into(),
+            starting_lease_clock_ms: file.starting_lease_clock_ms,
+            boot_nonces: file.nodes.iter().map(encode_nonce).collect(),
+            signatures: encode_borsh(&file.signatures).into(),
+            starting_table: None,
+        };
         for (host, member) in coordinator.iter_hosts() {
-            let store = (member.filter(|_| is_own_file))
-                .and_then(|member| Some((member, self.closing.build_store_request(member)?)));
-            let delivery = store.map(|(member, mut request)| {
-                request.cluster_file = cluster_file.clone();
-                let mut client = host.client.clone();
-                let call = async move {
-                    let call = client.store_starting_table(request);
-                    tokio::time::timeout(timeout, call).await.ok();
+            let completion = member.filter(|_| has_sent_plan).map(|member| {
+                let (mut client, mut request) = (host.client.clone(), request.clone());
+                let attempts = self.list_table_attempts(member);
+                let calls = async move {
+                    for starting_table in attempts {
+                        request.starting_table = starting_table;
+                        if client.complete_plan(request.clone()).await.is_ok() {
+                            return true;
+                        }
+                    }
+                    false
                 };
-                deliveries
+                let completion =
+                    tokio::time::timeout(timeout, calls).map(|result| result == Ok(true));
+                (completions
                     .entry(member)
-                    .or_insert(call.boxed().shared())
-                    .clone()
+                    .or_insert(completion.boxed().shared()))
+                .clone()
             });
-            let (channel, cluster_file) = (host.channel.clone(), cluster_file.clone());
-            tokio::spawn(super::calls::send_file(
-                channel,
-                cluster_file,
-                delivery,
+            tokio::spawn(send_file(
+                host.channel.clone(),
+                cluster_file.clone(),
+                completion,
                 timeout,
             ));
         }
-        deliveries
+        completions
     }
 }

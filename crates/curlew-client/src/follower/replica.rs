@@ -125,7 +125,6 @@ impl Replica for TableReplica {
         let newest = config.connector.get_chain().get_newest();
         let cluster = newest.select_epoch(batch.certificate.header.cluster_hash);
         let minimum_epoch = cluster.get_file().get_minimum_table_epoch();
-        let minimum_request_epoch = cluster.get_file().minimum_request_epoch;
         self.transfer
             .take_if(|transfer| transfer.minimum_epoch != minimum_epoch);
         // An older table may hold routes whose tombstones have been collected. Deltas have those
@@ -134,6 +133,7 @@ impl Replica for TableReplica {
         let is_transfer = batch.transfer.is_some();
         let view = (self.view.as_ref()).filter(|view| !(is_transfer && is_before_collection(view)));
         let needs_collection = view.is_some_and(is_before_collection);
+        let collection = needs_collection.then(|| cluster.get_file().build_collection());
         let mut table = view.map(View::get_table).cloned().unwrap_or_default();
         let base = view.map(View::get_height);
         if let Some(offer) = batch.transfer {
@@ -166,8 +166,8 @@ impl Replica for TableReplica {
             let delta = base
                 .map(|_| delta.remove_dominated(&table))
                 .unwrap_or_default();
-            if needs_collection {
-                joined = joined.remove_tombstones(minimum_request_epoch);
+            if let Some(collection) = collection {
+                joined = joined.collect_records(&collection);
             }
             Ok((joined, delta))
         };

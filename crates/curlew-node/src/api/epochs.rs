@@ -6,7 +6,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use curlew_client::chain::ClusterChain;
 use curlew_protocol::{Decided, Event, Role};
-use curlew_rpc::proto::cluster_files_server::ClusterFiles;
 use curlew_rpc::proto::epochs_server::{Epochs, EpochsServer};
 use curlew_rpc::proto::{self, COORDINATOR_TOKEN_KEY, CertifiedDelta};
 use curlew_table::{Delta, PreparedCollection, Table};
@@ -57,6 +56,8 @@ pub(crate) struct EpochsService {
     /// Locked while a start is stored. A call can outlive the epoch, whose end removes its starts.
     pub has_ended: Arc<Mutex<bool>>,
     pub collection: CollectionSlot,
+    /// The last one that this process has accepted.
+    pub plan: Arc<Mutex<Option<ClusterFile>>>,
 }
 
 /// An extension of each request: the index of its token's signer in `administrator_keys`.
@@ -173,6 +174,25 @@ impl EpochsService {
         Ok(boot_nonce.to_vec().into())
     }
 
+    /// Returns this process's boot nonce.
+    fn store_table(
+        &self,
+        request: &proto::StoreStartingTableRequest,
+        administrator: AdministratorIndex,
+    ) -> StepResult<Bytes> {
+        let (decided, is_durable) = self.get_decided()?;
+        let newest = self.chain.get_newest();
+        let cluster = newest.select_epoch(self.cluster.get_hash());
+        let table = (self.collection).use_collection(|collection| {
+            rebuild_sealed_table(cluster, &decided, request, collection)
+        })?;
+        let delta = match is_durable {
+            true => table.diff(decided.get_table()),
+            false => table.diff(&Table::default()),
+        };
+        self.store_start(delta, administrator)
+    }
+
     async fn seal_epoch(&self, request: &proto::SealRequest) -> StepResult<proto::SealResponse> {
         let Participant::Member(shared) = &self.participant else {
             return Err("this node is a standby, expected a member".into());
@@ -229,10 +249,11 @@ impl Epochs for EpochsService {
             let table = service.get_decided()?.0.get_table().clone();
             let collection = (plan.get_raised_minimum_request_epoch())
                 .filter(|_| !plan.has_complete_collection())
-                .map(|epoch| PreparedCollection::new(table, epoch));
+                .map(|_| PreparedCollection::new(table, plan.build_collection()));
             service
                 .collection
                 .replace_collection(collection, COLLECTION_LIFETIME);
+            *service.plan.lock() = Some(plan);
             Ok(proto::CheckPlanResponse {
                 is_lost: service.is_lost_member(),
                 boot_nonce: service.store_start(Delta::default(), administrator)?,
@@ -335,28 +356,38 @@ impl Epochs for EpochsService {
         request: Request<proto::StoreStartingTableRequest>,
     ) -> Result<Response<proto::StoreStartingTableResponse>, Status> {
         let (administrator, message) = (get_administrator(&request)?, request.into_inner());
-        let cluster_file = message.cluster_file.clone();
-        let store_table = self.run_step(move |service| {
-            let (decided, is_durable) = service.get_decided()?;
-            let newest = service.chain.get_newest();
-            let cluster = newest.select_epoch(service.cluster.get_hash());
-            let table = service.collection.use_collection(|collection| {
-                rebuild_sealed_table(cluster, &decided, &message, collection)
-            })?;
-            let durable_table = if is_durable {
-                decided.get_table()
-            } else {
-                &Table::default()
-            };
-            Ok(proto::StoreStartingTableResponse {
-                boot_nonce: service.store_start(table.diff(durable_table), administrator)?,
-            })
+        self.run_step(move |service| {
+            let boot_nonce = service.store_table(&message, administrator)?;
+            Ok(proto::StoreStartingTableResponse { boot_nonce })
+        })
+        .await
+    }
+
+    async fn complete_plan(
+        &self,
+        request: Request<proto::CompletePlanRequest>,
+    ) -> Result<Response<proto::CompletePlanResponse>, Status> {
+        let (administrator, message) = (get_administrator(&request)?, request.into_inner());
+        let build_file = self.run_step(move |service| {
+            if let Some(table) = &message.starting_table {
+                service.store_table(table, administrator)?;
+            }
+            let mut file =
+                (service.plan.lock().clone()).ok_or("this process has accepted no plan")?;
+            file.starting_root = borsh::from_slice(&message.starting_root)?;
+            file.starting_lease_clock_ms = message.starting_lease_clock_ms;
+            file.signatures = borsh::from_slice(&message.signatures)?;
+            for (node, boot_nonce) in file.nodes.iter_mut().zip(&message.boot_nonces) {
+                node.boot_nonce = BootNonce::try_from(&boot_nonce[..]).ok();
+            }
+            Ok(file)
         });
-        let response = store_table.await?;
-        if !cluster_file.is_empty() {
-            let request = Request::new(proto::AddClusterFileRequest { cluster_file });
-            self.chain.add_cluster_file(request).await?;
-        }
-        Ok(response)
+        // The signatures cover the whole file, so they fail for any other plan.
+        let result = self.chain.add_file(build_file.await?.into_inner()).await;
+        convert_result(
+            result
+                .map(|()| proto::CompletePlanResponse {})
+                .map_err(Into::into),
+        )
     }
 }

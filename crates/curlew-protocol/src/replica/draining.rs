@@ -8,8 +8,9 @@ use std::time::Duration;
 use super::Replica;
 use crate::tuning::DELTA;
 
-/// The seal can overtake the proposer's last proposal by the coordinator's round trip to the proposer.
-const MIN_DRAIN_INTERVAL: Duration = DELTA.saturating_mul(3).checked_div(2).unwrap();
+/// The seal can overtake the proposer's last proposal, by the coordinator's round trip to the proposer
+/// at most. Under load a node has uncertified votes until then anyway.
+const MIN_DRAIN_INTERVAL: Duration = DELTA;
 /// A faulty proposer can keep proposing, or leave a vote without a certificate.
 const MAX_DRAIN_INTERVAL: Duration = DELTA.saturating_mul(4);
 

@@ -195,10 +195,21 @@ impl ClusterFile {
         Some(self.minimum_request_epoch).filter(|_| self.get_minimum_table_epoch() == self.epoch)
     }
 
+    /// Returns what this epoch removes from a table that precedes [`Self::get_minimum_table_epoch`].
+    /// No later request can write a removed origin, since its id is never used again.
+    pub fn build_collection(&self) -> curlew_table::Collection {
+        let is_removed =
+            |id: &_| (self.origins.binary_search_by_key(id, |origin| origin.id)).is_err();
+        curlew_table::Collection {
+            minimum_epoch: self.minimum_request_epoch,
+            removed_origin_ids: (1..=self.max_origin_id).filter(is_removed).collect(),
+        }
+    }
+
     /// Returns the `starting_root` of this epoch if the previous one has ended with `table`.
     pub fn compute_starting_root(&self, table: &Table) -> Hash {
         match self.get_raised_minimum_request_epoch() {
-            Some(epoch) => table.remove_tombstones(epoch).get_root(),
+            Some(_) => table.collect_records(&self.build_collection()).get_root(),
             None => table.get_root(),
         }
     }

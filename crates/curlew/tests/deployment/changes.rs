@@ -33,6 +33,13 @@ impl Deployment {
         assert_eq!(self.make_change(command, expected_epoch), json!([]));
     }
 
+    /// Returns the line of a relay's metrics that counts its table downloads.
+    fn read_transfer_count(&self, host: u16) -> String {
+        let (_, metrics) = fetch_http(&self.get_addresses(host)[2], "/metrics").unwrap();
+        let is_count = |line: &&str| line.starts_with("curlew_edge_transfers_total");
+        metrics.lines().find(is_count).unwrap().to_owned()
+    }
+
     fn check_specification(&self) {
         self.assemble_plan();
         let review = self.run_json("admin check plan.toml --config noc.toml");
@@ -83,7 +90,7 @@ fn add_and_revoke_operator_and_credential_under_load() {
 
 #[test]
 fn add_origin_with_upgrade_and_revoke_its_operator() {
-    let deployment =
+    let mut deployment =
         Deployment::start_assembled(Deployment::assemble_with(PROGRAM, "--format-version 2"));
     let command = "add-origin backup --distance 20 --lease-s 0 --operator lab --operator noc --relay-selector tier=edge";
     deployment.expect_error(2, &format!("admin {command} {KEYS}"), "--format-version");
@@ -100,9 +107,32 @@ fn add_origin_with_upgrade_and_revoke_its_operator() {
             .contains("tier = \"edge\"")
     );
     deployment.run_json(&format!("{write} noc.toml"));
+    deployment.run_json("origin drain backup --config noc.toml");
+    deployment.start_relay();
     deployment.make_change_twice("remove-origin backup", 5);
     deployment.expect_error(2, &format!("{write} noc.toml"), "backup");
     deployment.expect_error(2, &format!("admin remove-origin typo {KEYS}"), "no origin");
+
+    // A collection frees the removed origin's route, in the logs of nodes and relays too.
+    deployment.add_route("192.0.2.1", "--config noc.toml");
+    deployment.wait_for_route(RELAY_HOST, "192.0.2.1");
+    deployment.wait_for_route(0, "192.0.2.1");
+    let transfer_count = deployment.read_transfer_count(RELAY_HOST);
+    assert_eq!(deployment.fetch_json(0, "/v1/status")["entry_count"], 2);
+    deployment.run_json(&format!("admin collect-tombstones {KEYS}"));
+    deployment.add_route("192.0.2.2", "--config noc.toml");
+    deployment.wait_for_route(RELAY_HOST, "192.0.2.2");
+    assert_eq!(deployment.read_transfer_count(RELAY_HOST), transfer_count);
+    (0..4).for_each(|host| deployment.wait_for_route(host, "192.0.2.2"));
+    (0..4)
+        .chain([RELAY_HOST])
+        .for_each(|host| deployment.kill_process(host));
+    deployment.start_relay();
+    deployment.wait_for_route(RELAY_HOST, "192.0.2.1");
+    (0..4).for_each(|host| deployment.start_node(host));
+    deployment.wait_for_route(0, "192.0.2.2");
+    assert_eq!(deployment.fetch_json(0, "/v1/status")["entry_count"], 2);
+    assert!(!deployment.read_file("0.log").contains("disk is lost"));
 }
 
 #[test]
@@ -199,11 +229,7 @@ fn collect_tombstones_without_failed_write_table_download_or_archive_gap() {
     );
     deployment.wait_for_route(child_host, "192.0.2.2");
     let read_transfer_counts = |deployment: &Deployment| {
-        [RELAY_HOST, child_host].map(|host| {
-            let (_, metrics) = fetch_http(&deployment.get_addresses(host)[2], "/metrics").unwrap();
-            let is_count = |line: &&str| line.starts_with("curlew_edge_transfers_total");
-            metrics.lines().find(is_count).unwrap().to_owned()
-        })
+        [RELAY_HOST, child_host].map(|host| deployment.read_transfer_count(host))
     };
     let transfer_counts = read_transfer_counts(&deployment);
 

@@ -14,7 +14,6 @@ use tokio::runtime::Runtime;
 use crate::common::wait_until;
 use crate::fixture::Deployment;
 use crate::load::Load;
-use crate::steps::CHANGE_EPOCH;
 
 const ARCHIVE_HOSTS: [u16; 2] = [22, 23];
 const LEAKED_UPDATE_COUNT: u32 = 100_000;
@@ -172,9 +171,8 @@ fn prepare_archive(deployment: &mut Deployment, runtime: &Runtime) -> BTreeMap<P
 }
 
 fn revoke_leaked_key(deployment: &Deployment) {
-    deployment.write_specification(&[0, 1, 2, 3], &["noc"]);
-    deployment.assemble_plan();
-    deployment.run_json(&format!("{CHANGE_EPOCH} --key bob.key"));
+    deployment
+        .run_json("admin revoke-operator lab --config noc.toml --key alice.key --key bob.key");
 }
 
 #[test]

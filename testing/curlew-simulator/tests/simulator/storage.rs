@@ -15,6 +15,7 @@ use curlew_protocol::{
 };
 use curlew_simulator::{Keys, SimulatedDisk, build_small_options, build_update};
 use curlew_table::{Entry, Record, Table};
+use curlew_test_disk::inject_each_failure;
 use curlew_types::frame::{FileFormat, Framing};
 use curlew_types::{Change, Height, View};
 
@@ -175,6 +176,22 @@ fn keep_confirmed_records_after_failure_of_each_operation() -> Result<()> {
             20
         );
     }
+    Ok(())
+}
+
+/// Only a failure that ends can show that the storage has ignored an error.
+#[test]
+fn keep_confirmed_records_after_transient_failure_or_full_disk() -> Result<()> {
+    let workload = Workload::new(20)?;
+    inject_each_failure(4, |disk, start_countdown| {
+        Storage::create_genesis(disk.clone(), &workload.keys.cluster, workload.options).unwrap();
+        let mut confirmed_count = 0;
+        start_countdown();
+        let result = workload.run_rounds(disk.clone(), &mut confirmed_count);
+        assert!(matches!(result, Ok(_) | Err(storage::Error::Io(_))));
+        let disk = disk.copy_image();
+        workload.run_rounds(disk, &mut confirmed_count).unwrap();
+    });
     Ok(())
 }
 

@@ -27,6 +27,8 @@ const FIRST_OPERATOR_AUTHOR: u32 = 1 << 16;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Operators {
     pub count: OperatorId,
+    /// The further operators whose keys the faulty nodes hold.
+    pub colluding_count: OperatorId,
     pub max_updates_per_second: u32,
     /// The limit on all operators' entries together.
     pub max_entry_count: u64,
@@ -38,6 +40,7 @@ impl Default for Operators {
     fn default() -> Self {
         Self {
             count: 4,
+            colluding_count: 1,
             max_updates_per_second: DEFAULT_MAX_UPDATES_PER_SECOND,
             origin_count: 0,
             // Not the default, whose change would give every seed another cluster hash and other proposers.
@@ -50,6 +53,7 @@ impl Default for Operators {
 pub struct Keys {
     pub cluster: Arc<Cluster>,
     generated: Arc<Generated>,
+    operators: Operators,
     /// `None` with real signatures.
     scheme: Option<ChecksumScheme>,
 }
@@ -80,6 +84,7 @@ impl Keys {
         Ok(Self {
             cluster: Arc::new(cluster),
             generated,
+            operators,
             scheme,
         })
     }
@@ -138,16 +143,21 @@ impl Keys {
         }?)
     }
 
-    /// Returns the last operator, whose key the faulty nodes hold. All lower ones are honest.
+    /// Returns the first operator whose key the faulty nodes hold. All lower ones are honest.
     pub(super) fn get_colluding_operator(&self) -> OperatorId {
-        self.generated.operator_keys.len() as OperatorId - 1
+        self.operators.count
     }
 
+    /// The colluding operators take turns, by the version of the first update.
     pub(super) fn build_colluding_signer(&self) -> OperatorSigner {
         let keys = self.clone();
         Arc::new(move |updates| {
-            (keys.sign_request(keys.get_colluding_operator(), updates))
-                .expect("the updates are well-formed")
+            let offset = updates[0].version % u64::from(keys.operators.colluding_count);
+            (keys.sign_request(
+                keys.get_colluding_operator() + offset as OperatorId,
+                updates,
+            ))
+            .expect("the updates are well-formed")
         })
     }
 
@@ -188,7 +198,7 @@ fn generate_cached_cluster(node_count: usize, operators: Operators) -> Result<Ar
         return Ok(generated.clone());
     }
     let spec = Spec {
-        operator_count: operators.count as usize + 1,
+        operator_count: (operators.count + operators.colluding_count) as usize,
         max_updates_per_second: operators.max_updates_per_second,
         max_entry_count: operators.max_entry_count,
         operator_scopes: vec!["0.0.0.0/0".parse()?],

@@ -58,6 +58,15 @@ pub struct LoadOptions {
     /// The most updates per second that `bulk` submits
     #[arg(long, default_value_t = 200_000, value_parser = clap::value_parser!(u32).range(1..))]
     pub rewrite_rate: u32,
+    /// The updates in each request of `bulk`
+    #[arg(long, default_value_t = 10_000, value_parser = clap::value_parser!(u32).range(1..=10_000))]
+    pub rewrite_batch_size: u32,
+    /// The operators whose keys the faulty nodes hold
+    #[arg(long = "colluding-operators", value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=1_000))]
+    pub colluding_operator_count: u32,
+    /// The faulty nodes also ignore their clients' requests
+    #[arg(long = "silent-ingress")]
+    pub has_silent_ingress: bool,
     #[command(flatten)]
     pub resources: Resources,
     #[arg(long, default_value_t = 22, value_parser = clap::value_parser!(u16).range(1..))]
@@ -103,6 +112,7 @@ impl LoadOptions {
 fn start_cluster(options: &LoadOptions) -> Result<Simulator> {
     let mut operators = Operators {
         count: OPERATOR_COUNT + u32::from(matches!(options.scenario, Scenario::Bulk)),
+        colluding_count: options.colluding_operator_count,
         ..Operators::default()
     };
     if let Scenario::Attack(_, Some(Behavior::ExceedRate)) = options.scenario {
@@ -207,7 +217,7 @@ pub fn run_load(options: LoadOptions) -> Result<LoadReport> {
             true => fault_at + fault_duration,
             false => Duration::ZERO,
         },
-        rewrite: RewriteReport::new(&rewrite_samples),
+        rewrite: RewriteReport::new(&rewrite_samples, options.rewrite_batch_size as usize),
         samples: workload.samples,
         admitted_requests,
         term_changes: terms.changes,

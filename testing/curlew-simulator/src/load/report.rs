@@ -264,7 +264,11 @@ impl fmt::Display for LoadReport {
             |get_value: fn(&Usage) -> f64| self.usages.iter().map(get_value).fold(0.0, f64::max);
         write!(formatter, "\nMean cores of an honest node:")?;
         for (index, name) in POOL_NAMES.iter().enumerate() {
-            let time: Duration = self.usages.iter().map(|usage| usage.pool_times[index]).sum();
+            let time: Duration = self
+                .usages
+                .iter()
+                .map(|usage| usage.pool_times[index])
+                .sum();
             let core_count = time.div_duration_f64(duration) / self.usages.len() as f64;
             write!(formatter, " {name} {core_count:.3}")?;
         }

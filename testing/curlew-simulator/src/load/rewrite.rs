@@ -1,4 +1,4 @@
-//! A client that rewrites the table in large requests, beside the other load.
+//! A client that rewrites the table, beside the other load.
 
 use std::time::Duration;
 
@@ -8,9 +8,8 @@ use super::LoadOptions;
 use super::report::Sample;
 use crate::build_update;
 
-const REQUEST_UPDATE_COUNT: u32 = 10_000;
-/// The client waits for receipts while this many requests lack one.
-const MAX_RUNNING_COUNT: u32 = 32;
+/// The client waits for receipts while this many updates lack one.
+const MAX_RUNNING_UPDATE_COUNT: u32 = 320_000;
 /// The rewrite makes several passes over this many prefixes, since each node holds its own table.
 /// They outnumber the running updates, so no request is merely superseded.
 const PREFIX_COUNT: u32 = 400_000;
@@ -36,12 +35,14 @@ impl Rewrite {
     pub fn poll_request(&mut self, options: &LoadOptions, now: Duration) -> Option<Vec<Update>> {
         let first = self.submitted_count;
         let due_at = self.started_at + Duration::from_secs(first.into()) / options.rewrite_rate;
-        if first >= options.rewrite_count || now < due_at || self.running_count >= MAX_RUNNING_COUNT
+        if first >= options.rewrite_count
+            || now < due_at
+            || self.running_count * options.rewrite_batch_size >= MAX_RUNNING_UPDATE_COUNT
         {
             return None;
         }
         self.running_count += 1;
-        self.submitted_count += REQUEST_UPDATE_COUNT;
+        self.submitted_count += options.rewrite_batch_size;
         let version = now.as_micros() as u64;
         let build =
             |index| build_update(FIRST_PREFIX_INDEX + index % PREFIX_COUNT, version, Some(1));
@@ -63,14 +64,14 @@ pub struct RewriteReport {
 
 impl RewriteReport {
     /// Returns `None` without `samples`.
-    pub(super) fn new(samples: &[Sample]) -> Option<Self> {
+    pub(super) fn new(samples: &[Sample], batch_size: usize) -> Option<Self> {
         let started_at = samples.first()?.started_at;
         let receipt_times =
             (samples.iter()).filter_map(|sample| Some(sample.started_at + sample.latency?));
         let receipt_count = receipt_times.clone().count();
         Some(Self {
-            committed_count: receipt_count * REQUEST_UPDATE_COUNT as usize,
-            failed_count: (samples.len() - receipt_count) * REQUEST_UPDATE_COUNT as usize,
+            committed_count: receipt_count * batch_size,
+            failed_count: (samples.len() - receipt_count) * batch_size,
             duration: receipt_times.max().unwrap_or(started_at) - started_at,
         })
     }

@@ -283,6 +283,9 @@ impl Scenario {
             Self::Attack(_, behavior) => {
                 let behaviors = behavior.map_or(Behavior::ALL.to_vec(), |behavior| vec![behavior]);
                 simulator.start_mixed_attack(faulty_nodes - paused, &behaviors)?;
+                if workload.options.has_silent_ingress {
+                    workload.clients.streams.silent_nodes = faulty_nodes;
+                }
                 simulator.apply_fault(paused, Fault::Pause)
             }
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use curlew_client::dispatch::Tag;
 use curlew_protocol::Refusal;
-use curlew_types::{NodeIndex, Request, RequestId, View};
+use curlew_types::{NodeIndex, NodeSet, Request, RequestId, View};
 
 use super::timers::Timers;
 use crate::Simulator;
@@ -60,6 +60,8 @@ pub struct Streams {
     streams: BTreeMap<StreamId, Stream>,
     pub opened_count: u64,
     pub refusal_count: u64,
+    /// The nodes that accept streams, and ignore their requests.
+    pub silent_nodes: NodeSet,
     timers: Timers<(StreamId, Timer)>,
     /// The requests that each node has not answered.
     waiters: HashMap<(NodeIndex, RequestId), Waiters>,
@@ -260,6 +262,7 @@ impl Streams {
                 Packet::Requests(requests) if requests.is_empty() => {
                     self.send_response(simulator, id, Vec::new())
                 }
+                Packet::Requests(_) if self.silent_nodes.contains(node) => {}
                 Packet::Requests(requests) => {
                     let (message_count, calls) = self.calls.entry(node).or_default();
                     *message_count += 1;

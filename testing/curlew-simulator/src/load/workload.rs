@@ -137,11 +137,12 @@ impl Workload {
     }
 
     pub fn start_rewrite_requests(&mut self, simulator: &mut Simulator) -> Result<()> {
-        (self.rewrite.as_mut())
+        while let Some(updates) = (self.rewrite.as_mut())
             .and_then(|rewrite| rewrite.poll_request(&self.options, simulator.now))
-            .map_or(Ok(()), |updates| {
-                self.start_request(simulator, REWRITE_OPERATOR, &updates)
-            })
+        {
+            self.start_request(simulator, REWRITE_OPERATOR, &updates)?;
+        }
+        Ok(())
     }
 
     fn start_request(

@@ -468,7 +468,7 @@ impl Oracle {
             }
             // Only its node can sign a tick, and the tests of leases check their values.
             (Author::Node(_), None) => true,
-            (Author::Operator(id), _) if id == self.colluding_operator => true,
+            (Author::Operator(id), _) if id >= self.colluding_operator => true,
             _ => false,
         } || self.authorized_requests.contains_key(&request.get_id());
         ensure!(

@@ -17,8 +17,8 @@ use curlew_types::{NodeIndex, NodeSet};
 
 use self::costs::{Cost, DATAGRAM_BYTES};
 use self::hosts::MAX_HOST_BACKLOG;
-pub(super) use self::processor::{POOL_NAMES, Pool};
 use self::processor::Processor;
+pub(super) use self::processor::{POOL_NAMES, Pool};
 use self::send_queue::{Bottleneck, LinkLimits, POLL_INTERVAL, SendQueue};
 pub(super) use self::steal::StealSchedule;
 use super::engine::Task;

@@ -303,6 +303,7 @@ The [manual](../README.md#manual) describes the present, and the status says wha
 | [461](461-second-reading-of-the-gateway.md) | A second reading of the gateway and the writers | Review |
 | [470](470-elections-while-nodes-restart.md) | Elections while nodes restart | In use |
 | [1163](1163-second-reading.md) | Second reading of the tests that the redesigns changed | Review |
+| [1340](1340-an-audit-of-the-features-since-0-4-0.md) | An audit of the features since 0.4.0 | In use |
 
 ## Bugs
 

@@ -2,15 +2,30 @@
 
 from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
+from collections.abc import Callable, Sequence
 from functools import lru_cache
 from itertools import groupby, pairwise
 
+from audit.client_checks import check_deliveries, check_fresh_reads, check_write_order
 from audit.formats.certificate import Certificate, Height, verify_certificate
-from audit.formats.encoding import VerificationError
-from audit.formats.table import Entry, Proof, Route
+from audit.formats.control import Drain
+from audit.formats.encoding import Reader, VerificationError
+from audit.formats.table import (
+    LEASE_KIND,
+    ORIGIN_DRAIN_KIND,
+    TICK_KIND,
+    Entry,
+    Proof,
+    Route,
+    encode_control_key,
+    format_bits,
+)
 from audit.history import (
+    RELAY_NODES,
+    Answer,
     Call,
-    Command,
+    CandidateRead,
+    ControlRead,
     HealthyPeriod,
     History,
     Interval,
@@ -18,7 +33,9 @@ from audit.history import (
     SessionRead,
     TableRead,
     Write,
+    format_relay_name,
 )
+from audit.origin_checks import ORIGIN_PROMISES, ProvenView, check_leases, check_selections
 
 PROMISES = (
     "saved",
@@ -38,8 +55,14 @@ PROMISES = (
     "relay_view",
     "credential",
     "exit_code",
+    "fresh",
+    "write_order",
+    "delivery",
     "latency",
+    *ORIGIN_PROMISES,
 )
+# A machine without idle cores can break these.
+TIMING_PROMISES = {"latency", "lease_kept"}
 # The results that a valid command may have (docs/command-line.md).
 EXIT_CODES = {
     "applied": 0,
@@ -59,7 +82,12 @@ EXIT_CODES = {
 MIN_RETRY_DURATION_US = 3_000_000
 WRITE_COMMANDS = ("add", "withdraw", "import")
 MAX_LATENCY_US = 2_000_000
-BOOT_RECORD_PATH = "00000010"
+BOOT_RECORD_KIND = 2
+# The leading key bits of boot records, and of the control records' kinds 5 to 8.
+NON_ROUTE_PATHS: tuple[str, ...] = ("00000010", "00000101", "0000011", "000010")
+# In a testnet with this operator, faulty nodes sign withdrawals in 198.18.0.0/16 with its key.
+COLLUDING_OPERATOR_ID = 1000
+COLLUDING_KEY_START = bytes([0, 198, 18])
 # How far a certified timestamp may be ahead of the clocks (docs/protocol.md section 4).
 MAX_TIMESTAMP_LEAD_US = 500_000
 # After this long, a restarted node may serve the view on its disk (docs/protocol.md section 7).
@@ -69,16 +97,12 @@ TRANSFER_TIMEOUT_US = 10_000_000
 # A cold start needs 2 s without a new certificate. Clients learn of each one somewhat later.
 MIN_COLD_START_STALL_US = 1_000_000
 
-Answer = Call | SessionRead
 
-
-def describe_event(event: Answer | Command | HealthyPeriod) -> str:
-    match event:
-        case SessionRead(session=source) | HealthyPeriod(name=source):
-            pass
-        case _:
-            source = f"node {event.node}"
-    return f"{type(event).__name__} at {source} from {event.start_us} to {event.end_us} us"
+def describe_event(event: Interval) -> str:
+    source = {
+        name: vars(event)[name] for name in ("session", "name", "node") if name in vars(event)
+    }
+    return f"{type(event).__name__} {source} from {event.start_us} to {event.end_us} us"
 
 
 def list_latencies_us(history: History, period: HealthyPeriod) -> list[int]:
@@ -106,6 +130,7 @@ class Checker:
         self._signed_records = {
             record for write in history.writes if write.is_authorized for record in write.records
         }
+        self._has_colluding_operator = COLLUDING_OPERATOR_ID in history.clusters[0].operators
         self._accepted_receipt_ids = set(map(id, history.session_receipts))
         # In rank order.
         self._signed_values: dict[bytes, list[bytes]] = defaultdict(list)
@@ -114,6 +139,9 @@ class Checker:
         # The joins of all receipted updates and of all proven records, up to the current height.
         self._saved_table: dict[bytes, bytes] = {}
         self._observed_table: dict[bytes, bytes] = {}
+        # By height: the views of the origin reads, and the route of `history.ordered_key`.
+        self._origin_views: list[ProvenView] = []
+        self._ordered_routes: list[tuple[Height, TableRead, Route | None]] = []
         self._answers = self._verify_certificates()
         self._check_views()
         self._check_sessions()
@@ -126,12 +154,17 @@ class Checker:
         self._check_relay_lookups()
         self._check_commands()
         self._check_latencies()
+        check_fresh_reads(self._answers, self._check)
+        check_write_order(history, self._ordered_routes, self._check)
+        check_deliveries(history, self._answers, self._check)
+        check_leases(history, self._origin_views, self._check)
+        self.check_counts += check_selections(
+            history, self._answers, self._origin_views, self._check
+        )
         for call in history.unauthenticated_calls:
             self._check("credential", call.status != "OK", call, "served an invalid credential")
 
-    def _check(
-        self, promise: str, is_kept: bool, event: Answer | Command | HealthyPeriod, failure: str
-    ) -> None:
+    def _check(self, promise: str, is_kept: bool, event: Interval, failure: str) -> None:
         self.check_counts[promise] += 1
         if not is_kept:
             self.violations[promise].append(f"{describe_event(event)}: {failure}")
@@ -153,7 +186,8 @@ class Checker:
         """Returns the answers with a valid certificate, in the order in which they ended."""
         history = self._history
         answers: list[Answer] = [*history.session_reads, *history.session_receipts]
-        answers += [call for call in (*history.writes, *history.table_reads) if call.status == "OK"]
+        calls = (*history.writes, *history.table_reads, *history.origin_reads)
+        answers += [call for call in calls if call.status == "OK"]
         clusters = {cluster.cluster_hash: cluster for cluster in history.clusters}
         verified_answers = []
         for answer in sorted(answers, key=lambda answer: answer.end_us):
@@ -170,6 +204,8 @@ class Checker:
             for key, value in call.records if isinstance(call, Write) else ():
                 if proof.get_value(key) < value:
                     raise VerificationError(f"the receipt does not dominate key {key.hex()}")
+            for kind in range(LEASE_KIND, 9) if isinstance(call, ControlRead) else ():
+                proof.get_range(bytes([kind]))
         except VerificationError as error:
             self._reject_answer(call, error)
             return None
@@ -186,20 +222,27 @@ class Checker:
             roots = {certificate.root for certificate, _ in group}
             self._check("comparable", len(roots) == 1, group[0][1], f"{height} has several roots")
             proofs = [
-                (answer, proof)
+                ProvenView(certificate, answer, proof)
                 for certificate, answer in group
                 if isinstance(answer, Call) and (proof := self._verify_proof(answer, certificate))
             ]
-            for call, proof in proofs:
+            for _, call, proof in proofs:
                 self._join_proof(call, proof)
             unmatched_reads += [
                 (answer, self._get_observed_values(answer))
                 for _, answer in group
-                if isinstance(answer, SessionRead)
+                if isinstance(answer, SessionRead) and (answer.routes or answer.is_complete)
             ]
-            for call, proof in proofs:
+            for view in proofs:
+                _, call, proof = view
+                if isinstance(call, CandidateRead | ControlRead):
+                    self._origin_views.append(view)
+                if isinstance(call, ControlRead):
+                    self._check_inclusion(call, proof.records, height.epoch, is_control_key)
                 if isinstance(call, TableRead) and call.is_complete:
                     self._check_complete_view(call, proof, height.epoch)
+                    route = decode_route(proof.records.get(self._history.ordered_key, b""))
+                    self._ordered_routes.append((height, call, route))
                     for read, lower_table in unmatched_reads:
                         self._check_routes(read, lower_table, proof.records)
                     unmatched_reads = []
@@ -211,11 +254,13 @@ class Checker:
 
     def _join_proof(self, call: Call, proof: Proof) -> None:
         for key, value in proof.records.items() - self._observed_table.items():
+            if self._has_colluding_operator and is_colluding_withdrawal(key, value):
+                continue
             is_higher = value > self._observed_table.get(key, b"")
             self._check("comparable", is_higher, call, f"key {key.hex()} decreased")
             if is_higher:
                 self._observed_table[key] = value
-            if not is_boot_key(key):
+            if is_route_key(key) or is_control_key(key):
                 is_signed = self._is_signed((key, value))
                 self._check("authorized", is_signed, call, f"key {key.hex()} has an unsigned value")
         if isinstance(call, Write):
@@ -224,27 +269,51 @@ class Checker:
                 self._saved_table[key] = max(value, self._saved_table.get(key, b""))
 
     def _is_signed(self, record: Record) -> bool:
-        return (
-            record in self._signed_records
-            or (record[0], decode_route(record[1])) in self._history.command_routes
+        key, value = record
+        if record in self._signed_records:
+            return True
+        if is_route_key(key):
+            return (key, decode_route(value)) in self._history.command_routes
+        return any(
+            key == encode_control_key(LEASE_KIND, origin_id)
+            for origin_id in self._history.lease_keepers
         )
 
     def _may_be_collected(self, key: bytes, value: bytes, epoch: int) -> bool:
         """Returns whether `epoch` has collected a signed withdrawal at or above `value`."""
         minimum_epoch = self._history.clusters[epoch - 1].minimum_request_epoch
-        if Entry.decode(value).epoch >= minimum_epoch:
+        if read_epoch(value) >= minimum_epoch:
             return False
         values = self._signed_values[key]
         return (key, None) in self._history.command_routes or any(
-            entry.route is None and entry.epoch < minimum_epoch
-            for entry in map(Entry.decode, values[bisect_left(values, value) :])
+            is_tombstone(key, other) and read_epoch(other) < minimum_epoch
+            for other in values[bisect_left(values, value) :]
         )
 
     def _check_complete_view(self, read: TableRead, proof: Proof, epoch: int) -> None:
         table = proof.records
         # The read named every submitted prefix, so a pruned subtree holds only other keys.
-        paths = [path for path in proof.pruned_hashes if not path.startswith(BOOT_RECORD_PATH)]
+        unread_paths = NON_ROUTE_PATHS
+        if self._has_colluding_operator:
+            unread_paths += (format_bits(COLLUDING_KEY_START),)
+        paths = [path for path in proof.pruned_hashes if not path.startswith(unread_paths)]
         self._check("authorized", not paths, read, f"unsubmitted keys below paths {paths}")
+        self._check_inclusion(read, table, epoch, is_route_key)
+        keys = [
+            key.hex()
+            for key, paired_key in self._history.paired_keys.items()
+            if table.get(key) != table.get(paired_key)
+        ]
+        self._check("atomic", not keys, read, f"keys {keys[:3]} differ from their paired keys")
+
+    def _check_inclusion(
+        self,
+        read: Call,
+        table: dict[bytes, bytes],
+        epoch: int,
+        is_covered: Callable[[bytes], bool],
+    ) -> None:
+        """`table` has every record of its view whose key satisfies `is_covered`."""
         for promise, minimum_table in (
             ("saved", self._saved_table),
             ("comparable", self._observed_table),
@@ -253,16 +322,10 @@ class Checker:
                 key.hex()
                 for key, value in minimum_table.items()
                 if table.get(key, b"") < value
-                and not is_boot_key(key)
+                and is_covered(key)
                 and (key in table or not self._may_be_collected(key, value, epoch))
             ]
             self._check(promise, not keys, read, f"{len(keys)} keys lack an update: {keys[:3]}")
-        keys = [
-            key.hex()
-            for key, paired_key in self._history.paired_keys.items()
-            if table.get(key) != table.get(paired_key)
-        ]
-        self._check("atomic", not keys, read, f"keys {keys[:3]} differ from their paired keys")
 
     def _check_routes(
         self, read: SessionRead, lower_table: dict[bytes, bytes], upper_table: dict[bytes, bytes]
@@ -278,7 +341,7 @@ class Checker:
             )
 
         keys = read.routes.keys() | (upper_table.keys() if read.is_complete else set())
-        wrong_keys = [key.hex() for key in keys if not is_boot_key(key) and not is_possible(key)]
+        wrong_keys = [key.hex() for key in keys if is_route_key(key) and not is_possible(key)]
         failure = f"its view has other routes for keys {wrong_keys[:3]}"
         self._check("certified_route", not wrong_keys, read, failure)
 
@@ -296,8 +359,16 @@ class Checker:
                 maximum_ms = max(0, read.end_us - certificate.timestamp_us) // 1000
                 failure = f"age_ms is {read.age_ms}, expected {minimum_ms} to {maximum_ms}"
                 self._check("age", minimum_ms <= read.age_ms <= maximum_ms, read, failure)
-        for reads in sessions.values():
-            self._check_order("monotonic", reads)
+        for session, reads in sessions.items():
+            relays = [node for node in RELAY_NODES if session == format_relay_name(node)]
+            for pair in pairwise(reads):
+                if not any(self._has_relay_lost_disk(node, pair) for node in relays):
+                    self._check_order("monotonic", list(pair))
+
+    def _has_relay_lost_disk(self, node: int, pair: Sequence[tuple[Height, Answer]]) -> bool:
+        """Returns whether `node` is a relay that started without its height between two reads."""
+        period = Interval(start_us=pair[0][1].start_us, end_us=pair[1][1].end_us)
+        return node < 0 and self._history.has_disk_fault(node, period)
 
     def _check_later_heights(self) -> None:
         """A view that was proposed after a client held a certificate has a greater height."""
@@ -358,7 +429,8 @@ class Checker:
         rollbacks = [fault for fault in self._history.disk_rollbacks if node in fault.nodes]
         for pair in pairwise(self._get_table_reads(node, Interval(start_us=0))):
             start_us, end_us = pair[0][1].start_us, pair[1][1].end_us
-            if not any(start_us <= rollback.start_us <= end_us for rollback in rollbacks):
+            is_rolled_back = any(start_us <= fault.start_us <= end_us for fault in rollbacks)
+            if not is_rolled_back and not self._has_relay_lost_disk(node, pair):
                 self._check_order("node_monotonic", list(pair))
 
     def _check_disk_losses(self) -> None:
@@ -367,7 +439,7 @@ class Checker:
                 (item.height for item, answer in self._answers if answer.end_us < loss.start_us),
                 default=Height(),
             )
-            for node in loss.nodes:
+            for node in filter(lambda node: node >= 0, loss.nodes):
                 for height, read in self._get_table_reads(node, loss)[:1]:
                     failure = f"{height} after the fence, expected above {known_height}"
                     self._check("lost_disk", height > known_height, read, failure)
@@ -419,15 +491,20 @@ class Checker:
 
     def _check_relay_lookups(self) -> None:
         """A relay that has served a view serves one whenever it listens."""
-        loaded_relays = set()
-        for call in self._history.relay_lookups:
-            if call.node in loaded_relays and any(
-                call.node in uptime.nodes and uptime.contains(call)
-                for uptime in self._history.relay_uptimes
+        history, served_at_us = self._history, dict[int, int]()
+        for call in history.relay_lookups:
+            period = Interval(start_us=served_at_us.get(call.node, 0), end_us=call.end_us)
+            if (
+                call.node in served_at_us
+                and not history.has_disk_fault(call.node, period)
+                and any(
+                    call.node in uptime.nodes and uptime.contains(call)
+                    for uptime in history.relay_uptimes
+                )
             ):
                 self._check("relay_view", call.status == "OK", call, f"status is {call.status}")
             if call.status == "OK":
-                loaded_relays.add(call.node)
+                served_at_us[call.node] = call.start_us
 
     def _check_commands(self) -> None:
         history = self._history
@@ -458,5 +535,27 @@ class Checker:
                 self._check("latency", 100 * late_count <= len(latencies_us), period, failure)
 
 
-def is_boot_key(key: bytes) -> bool:
-    return key[0] == int(BOOT_RECORD_PATH, 2)
+def is_route_key(key: bytes) -> bool:
+    return key[0] < LEASE_KIND and key[0] != BOOT_RECORD_KIND
+
+
+def is_control_key(key: bytes) -> bool:
+    """Returns whether `key` is of a lease or a drain. Nodes sign the ticks."""
+    return key[0] >= LEASE_KIND and key[0] != TICK_KIND
+
+
+def is_colluding_withdrawal(key: bytes, value: bytes) -> bool:
+    if not key.startswith(COLLUDING_KEY_START):
+        return False
+    entry = Entry.decode(value)
+    return entry.operator_id == COLLUDING_OPERATOR_ID and entry.route is None
+
+
+def read_epoch(value: bytes) -> int:
+    return Reader(value).read_integer()
+
+
+def is_tombstone(key: bytes, value: bytes) -> bool:
+    if is_route_key(key):
+        return decode_route(value) is None
+    return key[0] >= ORIGIN_DRAIN_KIND and not Drain.decode_value(0, value).is_drained

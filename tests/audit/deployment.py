@@ -6,6 +6,7 @@ import json
 import os
 import random
 import shutil
+import signal
 import socket
 import tomllib
 from collections.abc import Callable, Iterable
@@ -21,7 +22,7 @@ from audit.formats.certificate import read_unverified_height
 from audit.formats.cluster import Cluster
 from audit.formats.receipt import Outcome, Receipt
 from audit.formats.request import Request, Update
-from audit.history import Fault, History, get_time_us
+from audit.history import RELAY_NODES, Fault, History, format_relay_name, get_time_us
 from audit.processes import (
     POLL_INTERVAL_S,
     TIMEOUT_S,
@@ -37,6 +38,9 @@ from audit.settings import ALL_NODES, BINARY_DIRECTORY, NODE_COUNT
 BASE_PORTS = range(10_000, 17_900)
 MAX_START_ATTEMPT_COUNT = 10
 RELAY_PORT_OFFSET = 900
+RELAY_REGIONS = (0, 4)
+# Of the second relay.
+CANARY_LABELS = {"canary": "true"}
 
 
 def select_base_port(attempt: int) -> int:
@@ -57,8 +61,11 @@ class Relay:
     """An edge relay that serves HTTP at `http_port` and gRPC at the next port."""
 
     def __init__(self, index: int, config_path: Path, base_port: int, history: History) -> None:
-        self.name = f"relay-{index}"
-        self.node = -1 - index
+        self.node = RELAY_NODES[index]
+        self.name = format_relay_name(self.node)
+        self.region = RELAY_REGIONS[index]
+        self.labels = CANARY_LABELS if index else {}
+        self.data_directory = config_path.with_name(self.name)
         self.http_port = base_port + RELAY_PORT_OFFSET + 2 * index
         self.grpc_address = f"127.0.0.1:{self.http_port + 1}"
         # Whether the process has confirmed that it holds its ports.
@@ -73,14 +80,19 @@ class Relay:
         self._uptime.end_us = get_time_us()
         await kill_process(self._process)
 
+    def set_paused(self, is_paused: bool) -> None:
+        assert self._process
+        self._process.send_signal(signal.SIGSTOP if is_paused else signal.SIGCONT)
+
     async def restart(self, *options: object) -> None:
         await self.stop()
-        data_directory = self._config_path.with_name(self.name)
+        data_directory = self.data_directory
         with data_directory.with_suffix(".log").open("a") as log:
             self._process = await start_curlew(
                 *("edge", "--config", self._config_path, "--data-directory", data_directory),
                 *("--listen", f"127.0.0.1:{self.http_port}", "--grpc-listen", self.grpc_address),
                 *("--name", self.name, *options),
+                *(f"--label={key}={value}" for key, value in self.labels.items()),
                 stderr=log,
             )
         assert self._process.stdout
@@ -105,11 +117,12 @@ class Deployment:
     def cluster(self) -> Cluster:
         return self.history.clusters[-1]
 
-    async def start(self, *options: object) -> None:
+    async def start(self, *options: object, operator_count: int = 2) -> None:
         for attempt in range(MAX_START_ATTEMPT_COUNT):
             self._base_port = select_base_port(attempt)
             self._supervisor = await start_curlew(
-                *("testnet", "up", "--json", "--directory", self.directory, "--operators", 2),
+                *("testnet", "up", "--json", "--directory", self.directory),
+                *("--operators", operator_count),
                 *("--nodes", NODE_COUNT, "--base-port", self._base_port, *options),
             )
             assert self._supervisor.stdout
@@ -129,7 +142,7 @@ class Deployment:
 
     async def start_relays(self) -> None:
         """The second relay follows the first, and the nodes of another region if that one lags."""
-        for index, region in enumerate((0, 4)):
+        for index, region in enumerate(RELAY_REGIONS):
             options = ["--upstream", self.relays[0].grpc_address] if self.relays else []
             config_path = self.get_config_path("relay", region)
             self.relays.append(Relay(index, config_path, self._base_port, self.history))

@@ -56,7 +56,8 @@ async def run_curlew(*arguments: object) -> tuple[int, dict[str, Any]]:
     try:
         output, error_output = await process.communicate()
         assert output, f"curlew {arguments} printed no JSON: {error_output!r}"
-        return await process.wait(), dict(json.loads(output))
+        # A write that fails in `--wait-for-relays` prints its result, and then the error.
+        return await process.wait(), dict(json.JSONDecoder().raw_decode(output.decode())[0])
     finally:
         await kill_process(process)
 

@@ -2,16 +2,19 @@
 
 import asyncio
 import random
+import shutil
 from collections import Counter
-from collections.abc import AsyncIterator, Iterable, Sequence
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Sequence
 from contextlib import asynccontextmanager
 from itertools import takewhile
 from pathlib import Path
+from typing import Any
 
 from audit.connection import CALL_ERRORS
 from audit.deployment import Deployment
 from audit.formats.certificate import HEADER
-from audit.history import Call, Fault, HealthyPeriod, get_time_us
+from audit.history import RELAY_NODES, Call, Fault, HealthyPeriod, get_time_us
+from audit.origin_workload import OriginWorkload, add_origins
 from audit.processes import run_curlew, wait_until
 from audit.rpc.monitor_pb2 import GetStatusRequest, NodeStatus
 from audit.sessions import Sessions
@@ -26,6 +29,7 @@ from audit.settings import (
     SEED,
 )
 from audit.workload import Workload
+from audit.write_sessions import WriteSessions
 
 # The calls that each node must complete in each step.
 CALL_COUNT = 3
@@ -39,14 +43,27 @@ def list_region_nodes(regions: list[int]) -> list[int]:
 
 
 class Scenario:
-    def __init__(self, deployment: Deployment, workload: Workload, sessions: Sessions) -> None:
+    def __init__(self, deployment: Deployment, task_group: asyncio.TaskGroup) -> None:
+        """Starts the clients in `task_group`."""
         self.deployment = deployment
         self.history = deployment.history
-        self._workload = workload
-        self._sessions = sessions
+        self._workload = Workload(deployment)
+        self._sessions = Sessions(deployment, self._workload)
+        self._write_sessions = WriteSessions(deployment)
+        self._task_group = task_group
+        self._tasks: list[asyncio.Task[None]] = []
         self._max_faulty_count = deployment.cluster.max_faulty_count
         self._attackers: list[int] = []
         self._last_event = "start"
+        for clients in (self._workload, self._sessions, self._write_sessions):
+            self._start_clients(clients.build_clients())
+
+    def _start_clients(self, clients: list[Coroutine[None, None, None]]) -> None:
+        self._tasks += map(self._task_group.create_task, clients)
+
+    async def stop_clients(self) -> None:
+        await self._workload.stop_clients(self._tasks)
+        self._sessions.verify_receipts()
 
     def _log_event(self, *words: object) -> None:
         self._last_event = " ".join(map(str, words))
@@ -54,7 +71,12 @@ class Scenario:
 
     async def run_command(self, *arguments: object) -> None:
         self._log_event(*arguments)
+        if arguments[0] == "partition":
+            regions = list(map(int, str(arguments[1]).split(",")))
+            self.history.partitions.append(Fault(nodes=list_region_nodes(regions)))
         await self.deployment.run_command(*arguments)
+        for partition in self.history.partitions if arguments[0] == "heal" else ():
+            partition.end_us = min(partition.end_us, get_time_us())
 
     def _list_honest_nodes(self, excluded_nodes: Sequence[int] = ()) -> list[int]:
         return [node for node in ALL_NODES if node not in (*excluded_nodes, *self._attackers)]
@@ -95,6 +117,15 @@ class Scenario:
             ),
         )
 
+    async def wait_for_delivery(self) -> None:
+        """Waits until a new write has been confirmed for both relays."""
+
+        async def is_delivered() -> bool:
+            item = await self._write_sessions.record_delivery(region=0)
+            return bool(item and item.is_confirmed and item.relay_count >= len(RELAY_NODES))
+
+        await wait_until("a write to be delivered to both relays", is_delivered)
+
     async def _fetch_statuses(self) -> Sequence[NodeStatus]:
         return [
             await self._workload.connections[node].get_status(GetStatusRequest())
@@ -127,7 +158,9 @@ class Scenario:
         """Call this as soon as a quorum of honest voting nodes is connected."""
         async with self._record_healthy_period():
             await self.wait_until_voting()
-            await self.wait_for_calls(self._list_honest_nodes())
+            await asyncio.gather(
+                self.wait_for_calls(self._list_honest_nodes()), self.wait_for_delivery()
+            )
             await self.wait_for_sessions(FOLLOWER_SESSIONS)
             await self._workload.probe_next_epoch(self._list_honest_nodes())
 
@@ -156,14 +189,17 @@ class Scenario:
         await self.wait_for_sessions({relay.name}, must_be_fresh=must_be_fresh)
 
     @asynccontextmanager
-    async def _record_isolation(self, nodes: list[int]) -> AsyncIterator[None]:
+    async def _record_isolation(
+        self, nodes: list[int], min_duration_s: int = 0
+    ) -> AsyncIterator[None]:
         isolation = Fault(nodes=nodes)
         self.history.isolations.append(isolation)
         yield
         await asyncio.gather(
             self._sessions.probe_region(nodes[0] % REGION_COUNT),
             self.wait_for_calls(nodes, must_succeed=False),
-            asyncio.sleep(MIN_CUT_DURATION_S),
+            self._write_sessions.read_fresh_route(region=nodes[0] % REGION_COUNT),
+            asyncio.sleep(max(min_duration_s, MIN_CUT_DURATION_S)),
         )
         isolation.end_us = get_time_us()
 
@@ -190,12 +226,54 @@ class Scenario:
         await self.run_command("heal")
         await self.wait_for_recovery()
 
-    async def split_without_quorum(self) -> None:
+    async def split_without_quorum(self, min_duration_s: int = 0) -> None:
         """Of 8 nodes, the larger side has 2f + 1 = 5, which is one less than the quorum."""
         await self._partition_proposer_regions(5)
-        async with self._record_isolation(self._list_honest_nodes()):
+        async with self._record_isolation(self._list_honest_nodes(), min_duration_s):
             await self._restart_relay()
         await self.run_command("heal")
+        await self.wait_for_recovery()
+
+    async def cut_off_relay(self) -> None:
+        """The first relay, which the second follows, is paused and then loses its region."""
+        relay = self.deployment.relays[0]
+
+        async def is_certified() -> bool:
+            return bool(await self._write_sessions.record_delivery(relay.region + 1))
+
+        await self.wait_for_delivery()
+        self._log_event("pause", relay.name)
+        relay.set_paused(True)
+        outage = Fault(nodes=[relay.node])
+        self.history.relay_outages.append(outage)
+        await wait_until("a write beside a paused relay", is_certified)
+        await self.run_command("partition", relay.region)
+        await wait_until("a write beside a cut-off relay", is_certified)
+        await self.wait_for_sessions({"relay-1"})
+        outage.end_us = get_time_us()
+        relay.set_paused(False)
+        await self.run_command("heal")
+        await self.wait_for_recovery()
+
+    async def replace_relay_disks(self) -> None:
+        """The first relay gets an old disk and then an empty one, while the second follows it."""
+        relay = self.deployment.relays[0]
+        copy = relay.data_directory.with_suffix(".old")
+        await relay.stop()
+        shutil.copytree(relay.data_directory, copy)
+        await self._restart_relay(must_be_fresh=True)
+        for name, faults in (
+            ("old", self.history.disk_rollbacks),
+            ("empty", self.history.disk_losses),
+        ):
+            await self.wait_for_delivery()
+            self._log_event("restart", relay.name, "--disk", name)
+            await relay.stop()
+            faults.append(Fault(nodes=[relay.node]))
+            shutil.rmtree(relay.data_directory)
+            if name == "old":
+                copy.rename(relay.data_directory)
+            await self._restart_relay(must_be_fresh=True)
         await self.wait_for_recovery()
 
     async def degrade_links(self) -> None:
@@ -305,7 +383,17 @@ class Scenario:
         await self.wait_until_voting()
         await self.wait_for_recovery()
 
-    async def change_epoch(self, *, collects_tombstones: bool) -> None:
+    async def start_origins(self) -> None:
+        await self.change_epoch(collects_tombstones=False, edit_plan=add_origins)
+        self._start_clients(OriginWorkload(self.deployment, self._workload).build_clients())
+        await self.wait_for_sessions({"selecting-watch", "selecting-python"})
+
+    async def change_epoch(
+        self,
+        *,
+        collects_tombstones: bool,
+        edit_plan: Callable[[dict[str, Any]], None] = lambda _: None,
+    ) -> None:
         """Revokes an operator and a credential, while f nodes are Byzantine or down."""
         deployment, name = self.deployment, f"epoch-{self.deployment.cluster.epoch}"
         revoked_path, fingerprint = await deployment.issue_credential(name)
@@ -321,7 +409,9 @@ class Scenario:
         if killed_nodes:
             await self.run_command("kill", *killed_nodes)
         self._log_event("change-epoch", f"{collects_tombstones=}")
-        await deployment.change_epoch(fingerprint, collects_tombstones=collects_tombstones)
+        await deployment.change_epoch(
+            fingerprint, collects_tombstones=collects_tombstones, edit_plan=edit_plan
+        )
         await self.wait_for_calls(self._list_honest_nodes(killed_nodes))
         if killed_nodes:
             await self.run_command("restart", *killed_nodes[1:])
@@ -364,22 +454,17 @@ class Scenario:
 
 
 @asynccontextmanager
-async def start_scenario(directory: Path) -> AsyncIterator[Scenario]:
+async def start_scenario(directory: Path, operator_count: int) -> AsyncIterator[Scenario]:
     """Runs a deployment under load. Its history is final once the context exits."""
     deployment = Deployment(directory)
     try:
-        await deployment.start()
+        await deployment.start(operator_count=operator_count)
         await deployment.start_relays()
-        workload = Workload(deployment)
-        sessions = Sessions(deployment, workload)
         async with asyncio.TaskGroup() as task_group:
-            clients = workload.build_clients() + sessions.build_clients()
-            tasks = [task_group.create_task(client) for client in clients]
-            scenario = Scenario(deployment, workload, sessions)
+            scenario = Scenario(deployment, task_group)
             await scenario.wait_for_recovery()
             yield scenario
-            await workload.stop_clients(tasks)
-        sessions.verify_receipts()
+            await scenario.stop_clients()
     except ExceptionGroup:
         print(await run_curlew("status", "--config", deployment.config_path))
         raise

@@ -17,7 +17,8 @@ from typing import Any
 
 from audit.deployment import Deployment, Relay
 from audit.formats.certificate import HEADER, encode_json_certificate
-from audit.formats.receipt import Receipt
+from audit.formats.cluster import Cluster
+from audit.formats.receipt import Receipt, parse_json_route
 from audit.formats.table import Address, Prefix, Route, encode_key
 from audit.history import (
     Call,
@@ -57,8 +58,8 @@ Output = dict[str, Any]
 
 
 @cache
-def parse_key(prefix: str) -> bytes:
-    return encode_key(ip_network(prefix))
+def parse_key(prefix: str, origin_id: int = 0) -> bytes:
+    return encode_key(ip_network(prefix), origin_id)
 
 
 @cache
@@ -72,6 +73,19 @@ def parse_routes(*rows: Output) -> Routes:
         for row in rows
         if row.get("prefix")
     }
+
+
+def parse_export(rows: list[Output], cluster: Cluster) -> Routes:
+    """An export has every candidate, with its `origin`."""
+    origin_ids = {origin.name: origin_id for origin_id, origin in cluster.origins.items()}
+    routes = Routes()
+    for row in rows:
+        origin_id = origin_ids.get(row.get("origin", ""), 0)
+        is_extended = row.get("weights") or row.get("discard")
+        routes[parse_key(row["prefix"], origin_id)] = (
+            parse_json_route(row) if is_extended else parse_route(row["metric"], *row["next_hops"])
+        )
+    return routes
 
 
 def expand_longest_match(prefix: Prefix, match: Routes) -> Routes:
@@ -177,8 +191,10 @@ class Sessions:
 
         if name == "lookup":
             routes = expand_longest_match(prefix, parse_routes(output))
-        elif name in queries:
-            routes = parse_routes(*output.get("routes", [output]))
+        elif name == "export":
+            routes = parse_export(output.get("routes", []), self._deployment.cluster)
+        elif name == "get":
+            routes = parse_routes(output)
         elif command.result != "applied":
             routes = {}
         self._record_output(session, command.start_us, output, routes)

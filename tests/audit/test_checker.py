@@ -9,16 +9,22 @@ import pytest
 from py_arkworks_bls12381 import G1Point, G2Point
 
 from audit.checker import PROMISES, Checker
-from audit.formats.certificate import HEADER, VOTE_TAG
-from audit.formats.cluster import Cluster, Node
+from audit.formats.certificate import HEADER, VOTE_TAG, Height
+from audit.formats.cluster import Cluster, Node, Origin
+from audit.formats.control import Drain, Renewal
 from audit.formats.encoding import compute_hash, encode_bytes, encode_integer
-from audit.formats.table import Entry, Route, encode_key
+from audit.formats.table import TICK_KIND, Entry, Route, encode_control_key, encode_key
 from audit.history import (
     Call,
+    CandidateRead,
     Command,
+    ControlRead,
+    Delivery,
     Fault,
     HealthyPeriod,
     History,
+    OrderedWrite,
+    SelectionRead,
     SessionRead,
     TableRead,
     TimedWrite,
@@ -28,6 +34,7 @@ from audit.sessions import classify_output
 
 # Every node's secret key is 1.
 CLUSTER = Cluster(bytes(32), bytes(32), 1, 1, [Node("", "", b"", G2Point())] * 4, {})
+CLUSTER = replace(CLUSTER, origins={1: Origin("near", 1, lease_s=10), 2: Origin("far", 2)})
 NEXT_CLUSTER = replace(CLUSTER, cluster_hash=b"2" * 32, epoch=2)
 COLLECTING_CLUSTER = replace(NEXT_CLUSTER, minimum_request_epoch=2)
 ROUTE = Route((ip_address("192.0.2.1"),))
@@ -36,6 +43,17 @@ TOMBSTONE = Entry(1, 3, 0, None).encode()
 A, B, C, D = (encode_key(ip_network(f"10.{index}.0.0/16")) for index in range(4))
 SAVED_TABLE = {A: HIGH}
 FULL_TABLE = {A: HIGH, B: LOW, C: LOW}
+ORIGIN_PREFIX = ip_network("10.9.0.0/16")
+FAR_ROUTE = Route((ip_address("192.0.2.2"),))
+CANDIDATES = {
+    encode_key(ORIGIN_PREFIX, origin_id): Entry(1, 1, 0, route).encode()
+    for origin_id, route in ((1, ROUTE), (2, FAR_ROUTE))
+}
+NEAR_FIRST, FAR_FIRST = (
+    Route(first.next_hops + second.next_hops)
+    for first, second in ((ROUTE, FAR_ROUTE), (FAR_ROUTE, ROUTE))
+)
+DRAIN_RECORD = Drain(1, 1).build_record(1, 0)
 
 
 def build_interval(time_s):
@@ -114,6 +132,75 @@ def add_command(history, time_s, result, exit_code):
     history.commands.append(Command(name="add", node=1, **fields))
 
 
+def build_origin_table(clock_s, lease_s=0):
+    """Has the ticks of f + 1 nodes, and a renewal of the origin `near`."""
+    tick = encode_integer(1) + encode_integer(1000 * clock_s)
+    ticks = {encode_control_key(TICK_KIND, node): tick for node in range(2)}
+    return FULL_TABLE | CANDIDATES | ticks | dict([Renewal(1, 1000 * lease_s).build_record(1, 0)])
+
+
+def add_origin_read(history, read_type, time_s, table):
+    history.origin_reads.append(read_type(node=0, **build_answer(time_s, time_s, table)))
+
+
+def add_selection(history, route, lower_table, upper_table):
+    """A reader selects `route` at 52 s, between proven views at 51 and 53 s."""
+    add_origin_read(history, CandidateRead, 51, lower_table)
+    add_origin_read(history, CandidateRead, 53, upper_table)
+    read = SelectionRead(
+        session="selecting",
+        routes={},
+        certificate=build_answer(52, 52, lower_table)["certificate"],
+        age_ms=0,
+        region="",
+        labels={},
+        matches={ORIGIN_PREFIX[1]: (ORIGIN_PREFIX, route)},
+        **build_interval(52),
+    )
+    history.session_reads.append(read)
+
+
+def add_clock_gain(history, gain_s, outage_nodes=()):
+    """The clock advances by `gain_s` from 60 to 70 s, while `outage_nodes` have no quorum."""
+    history.isolations.append(Fault(nodes=outage_nodes, start_us=61 * 10**6, end_us=69 * 10**6))
+    add_origin_read(history, ControlRead, 60, build_origin_table(1))
+    add_origin_read(history, ControlRead, 70, build_origin_table(1 + gain_s, 1))
+
+
+def add_saved_drain(history):
+    answer = build_answer(60, 60, build_origin_table(1) | dict([DRAIN_RECORD]))
+    history.writes.append(Write(node=0, records=[DRAIN_RECORD], **answer))
+    add_origin_read(history, ControlRead, 61, build_origin_table(1))
+
+
+def add_ordered_write(history, metric, result="applied"):
+    fields = {"metric": metric, "result": result, "height": Height(1, 1, 2)}
+    history.ordered_writes.append(OrderedWrite(session="add", **fields, **build_interval(2)))
+
+
+def add_lower_metric(history):
+    """The higher version is of the earlier write."""
+    history.ordered_key = D
+    for time_s, metric in ((30, 2), (31, 1)):
+        route = replace(ROUTE, metric=metric)
+        history.command_routes.add((D, route))
+        add_table_read(
+            history, 0, time_s, time_s, FULL_TABLE | {D: Entry(1, time_s, 0, route).encode()}
+        )
+
+
+def add_delivery(history, time_s, sequence, installed_count=2):
+    fields = {"is_confirmed": True, "relay_count": 2, "installed_count": installed_count}
+    history.deliveries.append(
+        Delivery(height=Height(1, 1, sequence), **fields, **build_interval(time_s))
+    )
+
+
+def add_undelivered_view(history):
+    add_delivery(history, 26, 25)
+    add_table_read(history, -2, 27, 4, SAVED_TABLE)
+
+
 def build_history():
     """Returns a correct history, in which the view with sequence N is proposed at N seconds."""
     history = History(
@@ -137,6 +224,10 @@ def build_history():
         disk_losses=[Fault(nodes=[2], start_us=11 * 10**6)],
         disk_rollbacks=[Fault(nodes=[0], start_us=7 * 10**6)],
         attacks=[Fault(nodes=[3], start_us=0)],
+        relay_outages=[Fault(nodes=[-1], start_us=8 * 10**6, end_us=10 * 10**6)],
+        ordered_key=A,
+        origin_prefixes=[ORIGIN_PREFIX],
+        lease_keepers={1: 0},
     )
     history.writes.append(replace(history.writes[0], node=3, proof=b"invalid"))
     add_table_read(history, 1, 13, 4, SAVED_TABLE)
@@ -147,11 +238,20 @@ def build_history():
     add_session_read(history, 3, 2, SAVED_TABLE)
     add_session_read(history, 5, 4, SAVED_TABLE)
     add_command(history, 12, "unavailable", 4)
+    add_ordered_write(history, ROUTE.metric)
+    add_delivery(history, 3, 2)
+    history.session_reads[0].is_fresh = True
+    history.command_routes |= {
+        (key, Entry.decode(value).route) for key, value in CANDIDATES.items()
+    }
     return history
 
 
 def test_correct_history_passes_every_check():
-    checker = Checker(build_history())
+    history = build_history()
+    add_selection(history, NEAR_FIRST, build_origin_table(0), build_origin_table(1))
+    add_clock_gain(history, 10)
+    checker = Checker(history)
     assert checker.violations == {}
     assert all(checker.check_counts[promise] for promise in PROMISES)
 
@@ -161,6 +261,14 @@ def test_old_view_without_news_or_certificates_is_no_violation(arguments):
     history = build_history()
     add_old_view_during_catch_up(history, **arguments)
     assert "old_disk" not in Checker(history).violations
+
+
+@pytest.mark.parametrize("clocks_s", [(9, 11, 0), (11, 12, 10)], ids=["expiry", "renewal"])
+def test_selection_between_views_that_differ_is_undetermined(clocks_s):
+    history, (lower_s, upper_s, lease_s) = build_history(), clocks_s
+    add_selection(history, ROUTE, build_origin_table(lower_s), build_origin_table(upper_s, lease_s))
+    checker = Checker(history)
+    assert (checker.violations, checker.check_counts["undetermined_selections"]) == ({}, 1)
 
 
 def test_collected_tombstone_is_no_violation():
@@ -212,6 +320,27 @@ VIOLATIONS = [
     ("exit_code", lambda history: add_command(history, 30, "unauthorized", 6)),
     ("exit_code", lambda history: add_command(history, 30, "expired", 1)),
     ("exit_code", lambda history: add_command(history, 30, "unconfirmed_expiry", 4)),
+    ("fresh", lambda history: add_session_read(history, 26, 4, SAVED_TABLE, is_fresh=True)),
+    ("write_order", lambda history: add_ordered_write(history, 0, "superseded")),
+    ("write_order", lambda history: add_ordered_write(history, 1)),
+    ("write_order", add_lower_metric),
+    ("delivery", lambda history: add_delivery(history, 9, 2)),
+    ("delivery", lambda history: add_delivery(history, 3, 2, installed_count=1)),
+    ("delivery", add_undelivered_view),
+    ("saved", add_saved_drain),
+    (
+        "authorized",
+        lambda history: add_origin_read(history, ControlRead, 60, dict([DRAIN_RECORD])),
+    ),
+    ("selection", lambda history: add_selection(history, FAR_FIRST, *[build_origin_table(10)] * 2)),
+    (
+        "selection",
+        lambda history: add_selection(history, NEAR_FIRST, *[build_origin_table(11)] * 2),
+    ),
+    ("lease_clock", lambda history: add_clock_gain(history, -1)),
+    ("lease_clock", lambda history: add_clock_gain(history, 15)),
+    ("lease_clock", lambda history: add_clock_gain(history, 10, outage_nodes=[1, 2])),
+    ("lease_kept", lambda history: add_clock_gain(history, 11)),
     ("latency", lambda history: setattr(history.timed_writes[0], "end_us", 2_000_001)),
 ]
 

@@ -6,13 +6,30 @@ from statistics import median
 
 import pytest
 
-from audit.checker import PROMISES, Checker, list_latencies_us
+from audit.checker import (
+    COLLUDING_OPERATOR_ID,
+    PROMISES,
+    TIMING_PROMISES,
+    Checker,
+    list_latencies_us,
+)
 from audit.formats.table import encode_key
+from audit.origin_checks import ORIGIN_PROMISES
 from audit.scenario import FOLLOWER_SESSIONS, start_scenario
 from audit.settings import ALL_NODES, CHECKS_LATENCY
 from audit.slow_catch_up import record_slow_catch_up
 from audit.timed_writer import WRITE_TIMEOUT_S
 from audit.workload import FORBIDDEN_PREFIXES, RESTRICTED_PREFIX
+
+# A fork closes its owners' lanes until the next epoch, so they stay faulty with new disks.
+LANE_BEHAVIORS = (
+    *("hide_batches", "false_bases", "drop_batches", "false_reports"),
+    *("private_proposals", "split_batches", "fork_lanes"),
+)
+
+
+def list_unchecked_promises(checker):
+    return [promise for promise in PROMISES if not checker.check_counts[promise]]
 
 
 def print_summary(history, checker):
@@ -26,6 +43,8 @@ def print_summary(history, checker):
     print("table reads:", Counter(read.status for read in history.table_reads))
     print("session reads:", Counter(read.session.split()[0] for read in history.session_reads))
     print("commands:", Counter(f"{item.name} {item.result}" for item in history.commands))
+    print("ordered:", Counter(f"{item.session} {item.result}" for item in history.ordered_writes))
+    print("confirmed deliveries:", Counter(item.is_confirmed for item in history.deliveries))
     for period in history.healthy_periods:
         if latencies_us := list_latencies_us(history, period):
             lateness_us = max(
@@ -37,13 +56,14 @@ def print_summary(history, checker):
                 f"client lateness up to {lateness_us / 1e6:.2f} s, after {period.name}"
             )
     print("checks:", checker.check_counts)
+    print("unchecked:", list_unchecked_promises(checker))
     for promise, violations in checker.violations.items():
         print(f"{promise}: {len(violations)} violations", *violations[:5], sep="\n  ")
 
 
-def run_audit(directory, inject_faults):
+def run_audit(directory, inject_faults, operator_count=2):
     async def record_history():
-        async with start_scenario(directory / "testnet") as scenario:
+        async with start_scenario(directory / "testnet", operator_count) as scenario:
             await inject_faults(scenario)
         return scenario.history
 
@@ -61,7 +81,7 @@ def run_audit(directory, inject_faults):
     return history, checker
 
 
-def check_promises(directory, inject_faults):
+def check_promises(directory, inject_faults, operator_count=2):
     async def run_scenario(scenario):
         await inject_faults(scenario)
         await scenario.wait_for_sessions({"command-line", "python", *FOLLOWER_SESSIONS})
@@ -69,8 +89,8 @@ def check_promises(directory, inject_faults):
             # A timed write is recorded when it ends.
             await asyncio.sleep(WRITE_TIMEOUT_S)
 
-    history, checker = run_audit(directory, run_scenario)
-    assert checker.violations.keys() - (set() if CHECKS_LATENCY else {"latency"}) == set()
+    history, checker = run_audit(directory, run_scenario, operator_count)
+    assert checker.violations.keys() - (set() if CHECKS_LATENCY else TIMING_PROMISES) == set()
     if CHECKS_LATENCY:
         assert checker.check_counts["latency"] == len(history.healthy_periods)
     revoked_operator_results = {
@@ -90,6 +110,7 @@ def test_promises_hold_under_crashes_partitions_and_disk_faults(tmp_path):
         await scenario.isolate_proposers()
         await scenario.split_without_quorum()
         await scenario.degrade_links()
+        await scenario.replace_relay_disks()
         await scenario.roll_back_proposer_disks()
         await scenario.erase_proposer_disks()
         await scenario.erase_disk_without_quorum()
@@ -99,7 +120,33 @@ def test_promises_hold_under_crashes_partitions_and_disk_faults(tmp_path):
         await scenario.kill_all_nodes_and_roll_back_disk()
 
     checker = check_promises(tmp_path, inject_faults)
-    assert [promise for promise in PROMISES if not checker.check_counts[promise]] == []
+    assert list_unchecked_promises(checker) == list(ORIGIN_PROMISES)
+
+
+def test_promises_hold_with_origins_and_attacks_on_lanes(tmp_path):
+    def collect_earlier_tombstones(plan):
+        plan["minimum_request_epoch"] = plan["epoch"] - 1
+        plan["lagging_collection_epoch"] = plan["epoch"]
+
+    async def inject_faults(scenario):
+        await scenario.prepare_attacks()
+        await scenario.start_origins()
+        await scenario.cut_off_relay()
+        # This outlasts the leases of 10 s.
+        await scenario.split_without_quorum(min_duration_s=12)
+        for behavior in LANE_BEHAVIORS:
+            await scenario.start_attack(behavior)
+            await scenario.reinstall_attackers()
+        await scenario.change_epoch(collects_tombstones=False, edit_plan=collect_earlier_tombstones)
+        await scenario.kill_all_nodes()
+        writes.extend(scenario.history.writes)
+
+    writes = []
+    checker = check_promises(tmp_path, inject_faults, COLLUDING_OPERATOR_ID + 1)
+    names = [*ORIGIN_PROMISES, "stale_selections", "drained_selections"]
+    assert [name for name in names if not checker.check_counts[name]] == []
+    # A collection of the epochs before the current one expires no request in flight.
+    assert "FAILED_PRECONDITION" not in {write.status for write in writes if write.is_authorized}
 
 
 def test_promises_hold_with_byzantine_nodes(tmp_path):

@@ -6,7 +6,7 @@ import random
 from collections.abc import Awaitable, Coroutine
 from contextlib import closing, suppress
 from dataclasses import replace
-from ipaddress import IPv4Address, IPv4Network, IPv6Address, IPv6Network
+from ipaddress import IPv4Address, IPv4Network, IPv6Address, IPv6Network, ip_network
 from pathlib import Path
 
 from cryptography import x509
@@ -16,7 +16,7 @@ from audit.config import AuditConfig
 from audit.connection import CALL_ERRORS, Connection
 from audit.deployment import Deployment, Relay
 from audit.formats.request import OperatorKey, Request, Update
-from audit.formats.table import Address, Route, encode_key
+from audit.formats.table import Address, Prefix, Route, encode_key
 from audit.history import Call, TableRead, Write, get_time_us
 from audit.processes import TIMEOUT_S
 from audit.rpc.monitor_pb2 import GetStatusRequest
@@ -35,12 +35,20 @@ COMMAND_PREFIXES = list(IPv4Network("203.0.113.0/24").subnets(new_prefix=29))
 # The timed writes use these in turn, so that no concurrent write supersedes another.
 TIMED_PREFIXES = list(IPv4Network("100.64.0.0/25").subnets(new_prefix=32))
 TIMED_ROUTE = Route((IPv4Address("192.0.2.1"),))
+# Sequential writes set the first, and writes that wait for the relays the second.
+ORDERED_PREFIX, DELIVERED_PREFIX = IPv4Network("100.65.0.0/23").subnets()
+# These have candidates of several origins. The first covers the others of its family.
+ORIGIN_PREFIXES: list[Prefix] = [
+    ip_network(text)
+    for text in ("100.96.0.0/12", "100.96.0.0/14", "100.96.0.0/16", "100.104.0.0/14", "3fff::/20")
+]
 # The scope of the testnet's restricted operator.
 RESTRICTED_PREFIX = IPv4Network("198.51.100.0/24")
 # Only unauthorized requests set these, inside and outside that scope. So no update can hide them.
 FORBIDDEN_PREFIXES = [IPv4Network("198.51.100.0/25"), IPv4Network("198.18.0.0/15")]
-UNPAIRED_PREFIXES = [COVERING_PREFIX, *CONTENDED_PREFIXES, *COMMAND_PREFIXES]
+UNPAIRED_PREFIXES: list[Prefix] = [COVERING_PREFIX, *CONTENDED_PREFIXES, *COMMAND_PREFIXES]
 UNPAIRED_PREFIXES += [RESTRICTED_PREFIX, *FORBIDDEN_PREFIXES, *TIMED_PREFIXES]
+UNPAIRED_PREFIXES += [ORDERED_PREFIX, DELIVERED_PREFIX, *ORIGIN_PREFIXES]
 # A table read also names this many unused pairs, which requests may set while it is in flight.
 READ_AHEAD_PAIR_COUNT = 100
 ROUTE_COUNT = 4096
@@ -48,6 +56,9 @@ ROUTE_COUNT = 4096
 MAX_PENDING_WRITE_COUNT = 4
 WRITE_INTERVAL_S = 0.3
 CONTENDED_UPDATE_COUNT = round(UPDATES_PER_SECOND * WRITE_INTERVAL_S / NODE_COUNT)
+# These exceed the 16 KiB that an ingress forwards, so they use its lane. The last exceeds a batch.
+LANE_UPDATE_COUNTS = (400, 400, 400, 1400)
+LANE_WRITE_INTERVAL_S = 1
 READ_INTERVAL_S = 0.05 * NODE_COUNT
 # Short, in order to observe the first answer of a restarted node or relay.
 RETRY_INTERVAL_S = 0.05
@@ -85,6 +96,7 @@ class Workload:
             *map(self._run_writer, ALL_NODES),
             *map(self.run_table_reader, ALL_NODES),
             *(self.run_table_reader(relay.node, relay) for relay in self._deployment.relays),
+            self._run_lane_writer(),
             self._run_unauthorized_writer(),
             self._run_restricted_writer(),
         ]
@@ -119,7 +131,7 @@ class Workload:
         updates.append(Update(paired_prefix, version, route))
         return self._operator_key.sign_request(self._deployment.cluster, updates)
 
-    async def _record_reply(
+    async def record_reply(
         self, call: Call, pending_reply: Awaitable[SubmitResponse | ProofResponse]
     ) -> None:
         try:
@@ -132,20 +144,30 @@ class Workload:
             )
         call.end_us = get_time_us()
 
-    async def _submit_request(self, node: int, request: Request, *, is_authorized: bool) -> None:
+    async def submit_request(self, node: int, request: Request, *, is_authorized: bool) -> None:
         message = SubmitRequest(request=request.encode(), escalate=self._random.random() < 0.1)
         write = Write(node=node, records=request.build_records(), is_authorized=is_authorized)
         self._history.writes.append(write)
-        await self._record_reply(write, self.connections[node].submit(message))
+        await self.record_reply(write, self.connections[node].submit(message))
 
     async def _run_writer(self, node: int) -> None:
         permits = asyncio.Semaphore(MAX_PENDING_WRITE_COUNT)
         async with asyncio.TaskGroup() as task_group:
             while await permits.acquire():
                 request = self.generate_request(CONTENDED_UPDATE_COUNT)
-                submission = self._submit_request(node, request, is_authorized=True)
+                submission = self.submit_request(node, request, is_authorized=True)
                 task_group.create_task(submission).add_done_callback(lambda _: permits.release())
                 await asyncio.sleep(self._random.uniform(0.5, 1.5) * WRITE_INTERVAL_S)
+
+    async def _run_lane_writer(self) -> None:
+        """During an attack, every other request goes to the lane of a faulty node."""
+        async with asyncio.TaskGroup() as task_group:
+            for update_count in itertools.cycle(LANE_UPDATE_COUNTS):
+                attackers = [node for fault in self._history.attacks[-1:] for node in fault.nodes]
+                node = self._random.choice(self._random.choice([ALL_NODES, attackers or ALL_NODES]))
+                request = self.generate_request(update_count)
+                task_group.create_task(self.submit_request(node, request, is_authorized=True))
+                await asyncio.sleep(LANE_WRITE_INTERVAL_S)
 
     def _build_unauthorized_requests(self) -> list[Request]:
         key, cluster = self._operator_key, self._deployment.cluster
@@ -166,7 +188,7 @@ class Workload:
         while True:
             for request in self._build_unauthorized_requests():
                 node = self._random.choice(ALL_NODES)
-                await self._submit_request(node, request, is_authorized=False)
+                await self.submit_request(node, request, is_authorized=False)
                 await asyncio.sleep(WRITE_INTERVAL_S / 3)
 
     async def probe_next_epoch(self, nodes: list[int]) -> None:
@@ -175,7 +197,7 @@ class Workload:
         updates = [Update(prefix, 1, self.generate_route()) for prefix in FORBIDDEN_PREFIXES]
         request = self._operator_key.sign_request(cluster, updates)
         await asyncio.gather(
-            *(self._submit_request(node, request, is_authorized=False) for node in nodes)
+            *(self.submit_request(node, request, is_authorized=False) for node in nodes)
         )
 
     async def _run_restricted_writer(self) -> None:
@@ -185,7 +207,7 @@ class Workload:
             update = Update(RESTRICTED_PREFIX, version, self.generate_route())
             request = key.sign_request(clusters[-(version % 2)], [update])
             is_authorized = key.operator_id in clusters[-1].operators
-            await self._submit_request(version % NODE_COUNT, request, is_authorized=is_authorized)
+            await self.submit_request(version % NODE_COUNT, request, is_authorized=is_authorized)
             await asyncio.sleep(RETRY_INTERVAL_S)
 
     async def probe_credential(self, credential_file: Path, node: int) -> list[Call]:
@@ -196,9 +218,9 @@ class Workload:
         connection = Connection(server.api_address, server.identity_key, credential_file)
         with closing(connection):
             query = GetEntriesRequest(prefixes=[str(COVERING_PREFIX)])
-            await self._record_reply(read, connection.get_entries(query))
+            await self.record_reply(read, connection.get_entries(query))
             message = SubmitRequest(request=request.encode())
-            await self._record_reply(write, connection.submit(message))
+            await self.record_reply(write, connection.submit(message))
         return [read, write]
 
     async def _fetch_target_height(self, node: int) -> tuple[int, ...]:
@@ -219,7 +241,7 @@ class Workload:
             pair_count = self._request_count + READ_AHEAD_PAIR_COUNT
             message = GetEntriesRequest(prefixes=fixed_prefixes + paired_prefixes[: 2 * pair_count])
             read = TableRead(node=node, target_height=target_height)
-            await self._record_reply(read, self.connections[node].get_entries(message))
+            await self.record_reply(read, self.connections[node].get_entries(message))
             read.is_complete = min(self._request_count, len(PREFIX_PAIRS)) <= pair_count
             self._history.table_reads.append(read)
             is_refused = read.status == "UNAVAILABLE" and not relay

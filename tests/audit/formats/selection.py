@@ -123,13 +123,16 @@ class Selector:
                 longest = longest or prefix
         return longest
 
+    def is_lease_live(self, key: bytes, value: bytes) -> bool:
+        """Returns whether the lease record `key`, `value` is live by the proof's clock."""
+        lease_ms = 1000 * self._cluster.origins[int.from_bytes(key[1:])].lease_s
+        return 0 <= self.compute_lease_clock_ms() - read_clock_fields(value)[1] <= lease_ms
+
     def _is_stale(self, origin_id: int) -> bool:
-        if not (lease_ms := 1000 * self._origins[origin_id].lease_s):
+        if not self._origins[origin_id].lease_s:
             return False
-        value = self._proof.get_value(encode_control_key(LEASE_KIND, origin_id))
-        return not (
-            value and 0 <= self.compute_lease_clock_ms() - read_clock_fields(value)[1] <= lease_ms
-        )
+        key = encode_control_key(LEASE_KIND, origin_id)
+        return not ((value := self._proof.get_value(key)) and self.is_lease_live(key, value))
 
     def _read_drain(self, target: int | Address) -> Drain:
         return Drain.decode_value(target, self._proof.get_value(encode_drain_key(target)))

@@ -1,0 +1,45 @@
+# An audit of the features since 0.4.0
+
+**Problem.** Lanes, the client's failover, origins, delivery reports, relays that forward before they sync, and lagging collections had no independent check. The audit passed on them, but its record did not contain them:
+its requests of 4 KiB never entered a lane, it read no lease or drain, and no relay was paused or lost its disk. It also had no check of fresh reads, or of the order of writes under faults.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| A second recorder, for the new features only | Not built. It would repeat the decoders and the fault schedule, and its writes would not be checked against the other readers. |
+| Origins in both existing schedules | Not built. Proofs and lookups take another path once a table has control records, so the path without them would lose its coverage. |
+| New clients in every schedule, and a third schedule with origins | Chosen |
+
+**Checking a selection.** A relay reports a route and a height, and the audit needs that view's candidates, leases, ticks and drains. No server proves an earlier view.
+Following the deltas would need a decoder of the nine columns, and a root of 8,500 records per view in Python. So the audit reads a proof every 100 ms, and checks an answer if the proofs below and above it determine the same selection.
+In one run that checked 6,942 matches, and skipped 443 of 3,697 reads. A wrong selection that lasts under 100 ms around a change can escape it.
+
+**Checking the lease clock.** It may gain at most 4.5 s on the time during which a quorum existed. That bound is loose, so the schedule has a split of 12 s, which also outlasts the leases.
+
+## Findings
+
+| Finding | Outcome |
+| --- | --- |
+| With `--node`, a command selected among origins for that node's region. One of 267 lookups showed it. Reading the code showed the same for a client whose region an epoch has removed. | Fixed: the connector keeps the configured region by name. |
+| `change-epoch` sealed the nodes before it checked a plan's collection and origin ids, and the key recorded the invalid file. Writes stayed stopped, and no rerun helped. | Found by a plan of the audit that lacked `lagging_collection_epoch` |
+| A restarted relay left a lookup unanswered, and logged nothing | It listens before it opens its store. With each sync delayed by 2 s, a lookup took 7.9 s. |
+| A node behind a one-way cut answers `overloaded` to an operator over its limit | It lasted 3.2 and 3.8 s on 32 real nodes. The node still receives certificates, so it cannot know sooner. Holding each such refusal until a heartbeat is acknowledged would cost the cheap refusal. It is a known issue. |
+
+## Wrong guesses
+
+- Writes stalled for 46 s under `drop_batches`. The schedule had exceeded f: nodes that had forked their lanes were reinstalled with their keys, and a lane stays closed for the epoch. `fork_lanes` now comes last.
+- Without a colluding operator, the faulty owners filled their lanes with boot records and were banned at once. So the attacks tested nothing until the testnet had operator 1,000.
+- A heartbeat lasts 11.5 s at 120 nodes, so the `overloaded` answers seemed to last that long. The connections end sooner.
+
+## The manual
+
+A model that had read only the README and `docs/` tried to explain safety and liveness, and to find the files for five changes. It found three: a route's fields, a timeout and a metric.
+It could not find the selection among origins or the lease clock, which the architecture did not mention. It had to reconstruct why the fence needs two passes, why an acceptor resets, and why nacks end.
+No page said what lattice agreement is. [agreement.md](../docs/agreement.md), the architecture's table of changes and sections 4 and 7 of the protocol now do.
+
+## Other checks
+
+- **Upgrade from `a757eb7`,** with every old process killed: 23 comparisons of nodes, a relay with its kernel table, a gateway, an archive, a backup, two state directories with undecided writes, and a Python program. None differed.
+- **Files as users save them:** 191 variants of CSV and JSON files with origins, a specification and a cluster file of format 3. Each gave the same result, the result of its deliberate change, or an error that names the cause.
+- **Fuzzing:** the `replica` target sent only small requests, so its faulty node used a lane only behind a cut. It now owns one, and reports another's.

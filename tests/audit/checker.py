@@ -6,7 +6,12 @@ from collections.abc import Callable, Sequence
 from functools import lru_cache
 from itertools import groupby, pairwise
 
-from audit.client_checks import check_deliveries, check_fresh_reads, check_write_order
+from audit.client_checks import (
+    check_archive,
+    check_deliveries,
+    check_fresh_reads,
+    check_write_order,
+)
 from audit.formats.certificate import Certificate, Height, verify_certificate
 from audit.formats.control import Drain
 from audit.formats.encoding import Reader, VerificationError
@@ -58,6 +63,7 @@ PROMISES = (
     "fresh",
     "write_order",
     "delivery",
+    "archive",
     "latency",
     *ORIGIN_PROMISES,
 )
@@ -156,6 +162,7 @@ class Checker:
         self._check_latencies()
         check_fresh_reads(self._answers, self._check)
         check_write_order(history, self._ordered_routes, self._check)
+        check_archive(history, self._answers, self._check)
         check_deliveries(history, self._answers, self._check)
         check_leases(history, self._origin_views, self._check)
         self.check_counts += check_selections(

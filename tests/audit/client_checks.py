@@ -1,13 +1,14 @@
-"""Checks fresh reads, the order of sequential writes, and confirmed deliveries."""
+"""Checks fresh reads, the order and the archive of sequential writes, and confirmed deliveries."""
 
 from bisect import bisect_left, bisect_right
-from itertools import accumulate
+from itertools import accumulate, islice
 
 from audit.formats.certificate import Certificate, Height
 from audit.formats.table import Route
 from audit.history import (
     RELAY_NODES,
     Answer,
+    ArchivedChange,
     CheckFunction,
     Delivery,
     History,
@@ -16,6 +17,9 @@ from audit.history import (
     TableRead,
     format_relay_name,
 )
+
+# An archive marks a gap if its views are over 3 s apart, by timestamps that can be 0.5 s ahead.
+MAX_ARCHIVE_DELAY_US = 3_500_000
 
 # The verified answers, in the order in which they ended.
 Answers = list[tuple[Certificate, Answer]]
@@ -49,6 +53,20 @@ def check_write_order(
         failure = f"metric is {metric}, expected at least {expected}"
         check("write_order", metric >= expected, read, failure)
         expected = max(expected, metric)
+
+
+def check_archive(history: History, answers: Answers, check: CheckFunction) -> None:
+    """Outside its gaps, the archive has each write, or one that has replaced it soon after."""
+    changes = [(item, answer) for item, answer in answers if isinstance(answer, ArchivedChange)]
+    for write in history.ordered_writes:
+        later_changes = (
+            (item, change) for item, change in changes if change.metric >= write.metric
+        )
+        for certificate, change in islice(later_changes, 1):
+            if write.height and not change.follows_gap:
+                delay_us = certificate.timestamp_us - write.end_us
+                failure = f"the archive has metric {change.metric} after {delay_us} us"
+                check("archive", delay_us <= MAX_ARCHIVE_DELAY_US, write, failure)
 
 
 def is_from_relay(answer: Answer, node: int) -> bool:

@@ -102,6 +102,14 @@ class SelectionRead(SessionRead):
 
 
 @dataclass(kw_only=True)
+class ArchivedChange(SessionRead):
+    """A change of `History.ordered_key` that `route history` lists."""
+
+    metric: int
+    follows_gap: bool
+
+
+@dataclass(kw_only=True)
 class OrderedWrite(Interval):
     """Sets `History.ordered_key`. It starts after the previous one, with a higher `metric`."""
 

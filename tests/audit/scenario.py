@@ -10,6 +10,7 @@ from itertools import takewhile
 from pathlib import Path
 from typing import Any
 
+from audit.archiver import Archiver
 from audit.connection import CALL_ERRORS
 from audit.deployment import Deployment
 from audit.formats.certificate import HEADER
@@ -43,10 +44,13 @@ def list_region_nodes(regions: list[int]) -> list[int]:
 
 
 class Scenario:
-    def __init__(self, deployment: Deployment, task_group: asyncio.TaskGroup) -> None:
+    def __init__(
+        self, deployment: Deployment, archiver: Archiver, task_group: asyncio.TaskGroup
+    ) -> None:
         """Starts the clients in `task_group`."""
         self.deployment = deployment
         self.history = deployment.history
+        self._archiver = archiver
         self._workload = Workload(deployment)
         self._sessions = Sessions(deployment, self._workload)
         self._write_sessions = WriteSessions(deployment)
@@ -64,6 +68,7 @@ class Scenario:
     async def stop_clients(self) -> None:
         await self._workload.stop_clients(self._tasks)
         self._sessions.verify_receipts()
+        await self._archiver.record_changes()
 
     def _log_event(self, *words: object) -> None:
         self._last_event = " ".join(map(str, words))
@@ -184,8 +189,9 @@ class Scenario:
         await self.run_command("restart", *killed_nodes, "--disk", "old")
 
     async def _restart_relay(self, *options: object, must_be_fresh: bool = False) -> None:
+        """Also kills and restarts the archiver."""
         relay = self.deployment.relays[0]
-        await relay.restart(*options)
+        await asyncio.gather(relay.restart(*options), self._archiver.restart())
         await self.wait_for_sessions({relay.name}, must_be_fresh=must_be_fresh)
 
     @asynccontextmanager
@@ -457,11 +463,12 @@ class Scenario:
 async def start_scenario(directory: Path, operator_count: int) -> AsyncIterator[Scenario]:
     """Runs a deployment under load. Its history is final once the context exits."""
     deployment = Deployment(directory)
+    archiver = Archiver(deployment)
     try:
         await deployment.start(operator_count=operator_count)
-        await deployment.start_relays()
+        await asyncio.gather(deployment.start_relays(), archiver.restart())
         async with asyncio.TaskGroup() as task_group:
-            scenario = Scenario(deployment, task_group)
+            scenario = Scenario(deployment, archiver, task_group)
             await scenario.wait_for_recovery()
             yield scenario
             await scenario.stop_clients()
@@ -469,4 +476,5 @@ async def start_scenario(directory: Path, operator_count: int) -> AsyncIterator[
         print(await run_curlew("status", "--config", deployment.config_path))
         raise
     finally:
+        await archiver.stop()
         await deployment.stop()

@@ -15,6 +15,7 @@ from audit.formats.control import Drain, Renewal
 from audit.formats.encoding import compute_hash, encode_bytes, encode_integer
 from audit.formats.table import TICK_KIND, Entry, Route, encode_control_key, encode_key
 from audit.history import (
+    ArchivedChange,
     Call,
     CandidateRead,
     Command,
@@ -178,6 +179,21 @@ def add_ordered_write(history, metric, result="applied"):
     history.ordered_writes.append(OrderedWrite(session="add", **fields, **build_interval(2)))
 
 
+def add_archived_change(history, sequence, table):
+    """Replaces the archive's first view that has the ordered write."""
+    change = ArchivedChange(
+        session="archive",
+        routes={A: ROUTE},
+        certificate=build_answer(sequence, sequence, table)["certificate"],
+        age_ms=(40 - sequence) * 1000,
+        metric=ROUTE.metric,
+        follows_gap=False,
+        **build_interval(40),
+    )
+    history.session_reads[:] = [read for read in history.session_reads if read.session != "archive"]
+    history.session_reads.append(change)
+
+
 def add_lower_metric(history):
     """The higher version is of the earlier write."""
     history.ordered_key = D
@@ -239,6 +255,7 @@ def build_history():
     add_session_read(history, 5, 4, SAVED_TABLE)
     add_command(history, 12, "unavailable", 4)
     add_ordered_write(history, ROUTE.metric)
+    add_archived_change(history, 2, SAVED_TABLE)
     add_delivery(history, 3, 2)
     history.session_reads[0].is_fresh = True
     history.command_routes |= {
@@ -327,6 +344,7 @@ VIOLATIONS = [
     ("delivery", lambda history: add_delivery(history, 9, 2)),
     ("delivery", lambda history: add_delivery(history, 3, 2, installed_count=1)),
     ("delivery", add_undelivered_view),
+    ("archive", lambda history: add_archived_change(history, 25, FULL_TABLE)),
     ("saved", add_saved_drain),
     (
         "authorized",

@@ -151,9 +151,14 @@ impl Reporter {
     /// Only a relay that follows a node has witnesses. They also get the reports of its tree.
     async fn report_to_witnesses(&self) {
         let (mut backoff, mut witnessed) = (WITNESS_BACKOFF, None);
+        let mut channels = self.channels.clone();
         loop {
             let delay = add_jitter(backoff.get_delay(), &mut rand::rng());
             sleep(delay).await;
+            // Whatever has ended the subscription may have restarted the witnesses too.
+            if channels.borrow_and_update().has_changed() {
+                witnessed = None;
+            }
             let added_count = self.registry.lock().get_added_count();
             let is_due = witnessed.is_none_or(|(count, time): (u64, Instant)| {
                 count != added_count || time.elapsed() >= WITNESS_INTERVAL

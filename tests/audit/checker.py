@@ -100,6 +100,8 @@ MAX_TIMESTAMP_LEAD_US = 500_000
 CATCH_UP_TIMEOUT_US = 2_000_000
 # The same, once it knows of a newer view.
 TRANSFER_TIMEOUT_US = 10_000_000
+# An overloaded node says so until it has lacked a new certificate for this long (docs/api.md).
+STALE_VIEW_TIMEOUT_US = 600_000
 # A cold start needs 2 s without a new certificate. Clients learn of each one somewhat later.
 MIN_COLD_START_STALL_US = 1_000_000
 
@@ -327,7 +329,7 @@ class Checker:
         ):
             keys = [
                 key.hex()
-                for key, value in minimum_table.items()
+                for key, value in minimum_table.items() - table.items()
                 if table.get(key, b"") < value
                 and is_covered(key)
                 and (key in table or not self._may_be_collected(key, value, epoch))
@@ -411,7 +413,11 @@ class Checker:
                 elif isinstance(call, TableRead):
                     self._check("last_view", call.status == "OK", call, failure)
                 elif isinstance(call, Write) and call.is_authorized:
-                    self._check("unavailable", call.status == "UNAVAILABLE", call, failure)
+                    is_early = call.start_us < isolation.start_us + STALE_VIEW_TIMEOUT_US
+                    is_kept = call.status == "UNAVAILABLE" or (
+                        is_early and call.status == "RESOURCE_EXHAUSTED"
+                    )
+                    self._check("unavailable", is_kept, call, failure)
             for certificate, answer in self._answers:
                 if (
                     isinstance(answer, Call)

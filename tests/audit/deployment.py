@@ -77,7 +77,7 @@ class Relay:
 
     async def stop(self) -> None:
         self.is_listening = False
-        self._uptime.end_us = get_time_us()
+        self._uptime.end_us = min(self._uptime.end_us, get_time_us())
         await kill_process(self._process)
 
     def set_paused(self, is_paused: bool) -> None:

@@ -304,6 +304,7 @@ VIOLATIONS = [
     ("authorized", lambda history: setattr(history.writes[0], "is_authorized", False)),
     ("authorized", add_pruned_read),
     ("unavailable", lambda history: setattr(history.writes[1], "status", "TimeoutError")),
+    ("unavailable", lambda history: setattr(history.writes[1], "status", "RESOURCE_EXHAUSTED")),
     ("unavailable", lambda history: add_table_read(history, 1, 15, 15, SAVED_TABLE)),
     ("last_view", lambda history: setattr(history.table_reads[0], "status", "UNAVAILABLE")),
     ("age", lambda history: add_session_read(history, 9, 4, SAVED_TABLE, age_ms=1)),

@@ -52,7 +52,7 @@ class Update:
             next_hops = self.route.next_hops
             families = sum((hop.version == 6) << index for index, hop in enumerate(next_hops))
             data += struct.pack("<IB", self.route.metric, families)
-            data += self.route.encode_next_hops()
+            data += self.route.encoded_next_hops
             flags |= EXTENDED_FLAG * self.route.is_extended
         return bytes([flags, self.prefix.prefixlen]) + data
 

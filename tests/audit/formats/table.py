@@ -1,6 +1,7 @@
 """Records and Merkle proofs (docs/table-format.md)."""
 
 from dataclasses import dataclass
+from functools import cached_property
 from ipaddress import IPv4Address, IPv4Network, IPv6Address, IPv6Network, ip_address, ip_network
 from typing import Self
 
@@ -65,7 +66,8 @@ class Route:
         """Whether the route needs a cluster file of format version 2."""
         return bool(self.discard or self.weights)
 
-    def encode_next_hops(self) -> bytes:
+    @cached_property
+    def encoded_next_hops(self) -> bytes:
         weights = bytes(self.weights).ljust(len(self.next_hops), b"\0") if self.weights else b""
         return b"".join(next_hop.packed for next_hop in self.next_hops) + weights
 
@@ -98,7 +100,7 @@ class Entry:
         for next_hop in self.route.next_hops:
             family_bits = family_bits << 1 | (next_hop.version == 6)
         family_bits |= EXTENDED_BIT * self.route.is_extended
-        next_hops = self.route.encode_next_hops()
+        next_hops = self.route.encoded_next_hops
         return value + encode_integer(family_bits) + next_hops + encode_integer(self.route.metric)
 
     @classmethod

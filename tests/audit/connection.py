@@ -137,6 +137,9 @@ class Connection:
             epochs_pb2.GetClusterFileResponse,
             MAX_FILE_REPLY_SIZE,
         )
+        self.list_relays = Method(
+            channel, "Views/ListRelays", views_pb2.ListRelaysResponse, MAX_FILE_REPLY_SIZE
+        )
         self.get_status = Method(
             channel, "Monitor/GetStatus", monitor_pb2.NodeStatus, MAX_FILE_REPLY_SIZE
         )

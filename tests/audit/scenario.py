@@ -18,6 +18,7 @@ from audit.history import RELAY_NODES, Call, Fault, HealthyPeriod, get_time_us
 from audit.origin_workload import OriginWorkload, add_origins
 from audit.processes import run_curlew, wait_until
 from audit.rpc.monitor_pb2 import GetStatusRequest, NodeStatus
+from audit.rpc.views_pb2 import ListRelaysRequest
 from audit.sessions import Sessions
 from audit.settings import (
     ALL_NODES,
@@ -247,6 +248,17 @@ class Scenario:
         async def is_certified() -> bool:
             return bool(await self._write_sessions.record_delivery(relay.region + 1))
 
+        async def has_witnesses() -> bool:
+            nodes = self._list_honest_nodes(list_region_nodes([relay.region]))
+            calls = [
+                self._workload.connections[node].list_relays(ListRelaysRequest()) for node in nodes
+            ]
+            replies = await asyncio.gather(*calls)
+            return sum(relay.name.encode() in reply.reports for reply in replies) >= 2
+
+        # Its witnesses may have restarted, after which only a new subscription informs them soon.
+        await self._restart_relay(must_be_fresh=True)
+        await wait_until(f"two nodes of other regions to list {relay.name}", has_witnesses)
         await self.wait_for_delivery()
         self._log_event("pause", relay.name)
         relay.set_paused(True)

@@ -9,7 +9,7 @@ its requests of 4 KiB never entered a lane, it read no lease or drain, and no re
 | --- | --- |
 | A second recorder, for the new features only | Not built. It would repeat the decoders and the fault schedule, and its writes would not be checked against the other readers. |
 | Origins in both existing schedules | Not built. Proofs and lookups take another path once a table has control records, so the path without them would lose its coverage. |
-| New clients in every schedule, and a third schedule with origins | Chosen |
+| New clients in every schedule, and one schedule each for origins and for attacks on lanes | Chosen. As one schedule, those two took 450 s on a busy machine. |
 
 **Checking a selection.** A relay reports a route and a height, and the audit needs that view's candidates, leases, ticks and drains. No server proves an earlier view.
 Following the deltas would need a decoder of the nine columns, and a root of 8,500 records per view in Python. So the audit reads a proof every 100 ms, and checks an answer if the proofs below and above it determine the same selection.

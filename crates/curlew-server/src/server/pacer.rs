@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-/// A release costs the server about 30 µs per subscriber. So the shorter interval uses over half a
+/// A release costs the server about 30 µs per subscriber. So the shorter interval uses most of a
 /// core, and the longer one, which applies while the processors are busy, an eighth.
-const MIN_INTERVAL_PER_SUBSCRIBER: Duration = Duration::from_micros(50);
+const MIN_INTERVAL_PER_SUBSCRIBER: Duration = Duration::from_micros(40);
 const MAX_INTERVAL_PER_SUBSCRIBER: Duration = Duration::from_micros(250);
 /// The mean subscriber waits for half of a release, so this keeps the threads busy a sixth of the time.
 const INTERVAL_PER_MEAN_WAKE_DELAY: u32 = 12;
@@ -94,7 +94,7 @@ mod tests {
 
     #[test]
     fn release_every_view_until_subscribers_cost_too_much() {
-        let cases = [(1, 0), (200, 0), (400, 0), (4000, 0)];
+        let cases = [(1, 0), (250, 0), (500, 0), (4000, 0)];
         assert_eq!(cases.map(count_releases), [100, 100, 50, 10]);
     }
 

@@ -19,10 +19,16 @@ use crate::relay::netlink::{MAX_REQUEST_COUNT, Netlink, append_request};
 /// A replacement ignores the protocol, so a route that the relay does not hold is created exclusively.
 const CREATE_FLAGS: u16 = NLM_F_CREATE | NLM_F_EXCL;
 const REPLACE_FLAGS: u16 = NLM_F_CREATE | NLM_F_REPLACE;
-/// A call with more routes starts a second thread, which costs as much as 20 requests.
+/// A call with more routes sends them on a second thread.
 const MAX_INLINE_ROUTE_COUNT: usize = 512;
 
+/// The sequence number and the error of each failed request of a datagram.
+type Failures = Vec<(u32, io::Error)>;
+
 pub(super) struct Routes {
+    /// To and from the second thread. It lasts, so the kernel's nexthop objects stay in one core's cache.
+    datagrams: mpsc::Sender<Vec<u8>>,
+    results: mpsc::Receiver<io::Result<Failures>>,
     netlink: Arc<Netlink>,
     config: KernelConfig,
     mirror: Arc<RwLock<KernelMirror>>,
@@ -88,7 +94,16 @@ impl Routes {
         mirror: Arc<RwLock<KernelMirror>>,
         errors: ErrorReporter,
     ) -> io::Result<Self> {
+        let ((datagrams, queue), (result_sender, results)) =
+            (mpsc::channel::<Vec<u8>>(), mpsc::channel());
+        let socket = Arc::clone(&netlink);
+        std::thread::Builder::new().spawn(move || {
+            (queue.iter())
+                .try_for_each(|datagram| result_sender.send(socket.send_datagram(&datagram)))
+        })?;
         let mut routes = Self {
+            datagrams,
+            results,
             netlink,
             config,
             mirror,
@@ -170,31 +185,19 @@ impl Routes {
     ) -> io::Result<usize> {
         let (mut routes, mut requests) = (routes.into_iter(), Vec::new());
         let is_short = (routes.size_hint().1).is_some_and(|count| count <= MAX_INLINE_ROUTE_COUNT);
-        let (netlink, mut failures) = (Arc::clone(&self.netlink), Vec::new());
-        let mut first = self.encode_datagram(&mut routes, &mut requests)?;
-        while !first.is_empty() && (is_short || requests.len() < MAX_REQUEST_COUNT) {
-            failures.extend(netlink.send_datagram(&first)?);
-            first = self.encode_datagram(&mut routes, &mut requests)?;
+        let (mut failures, mut queued_count) = (Failures::new(), 0);
+        while let datagram = self.encode_datagram(&mut routes, &mut requests)?
+            && !datagram.is_empty()
+        {
+            if is_short || requests.len() < MAX_REQUEST_COUNT {
+                failures.extend(self.netlink.send_datagram(&datagram)?);
+            } else {
+                self.datagrams.send(datagram).map_err(io::Error::other)?;
+                queued_count += 1;
+            }
         }
-        if !first.is_empty() {
-            failures.extend(std::thread::scope(|scope| {
-                let (sender, datagrams) = mpsc::channel();
-                let thread = std::thread::Builder::new().spawn_scoped(scope, move || {
-                    let mut failures = Vec::new();
-                    for datagram in [first].into_iter().chain(datagrams) {
-                        failures.extend(netlink.send_datagram(&datagram)?);
-                    }
-                    io::Result::Ok(failures)
-                })?;
-                loop {
-                    let datagram = self.encode_datagram(&mut routes, &mut requests)?;
-                    if datagram.is_empty() || sender.send(datagram).is_err() {
-                        break;
-                    }
-                }
-                drop(sender);
-                (thread.join()).map_err(|_| io::Error::other("the netlink thread panicked"))?
-            })?);
+        for _ in 0..queued_count {
+            failures.extend(self.results.recv().map_err(io::Error::other)??);
         }
         for (index, error) in failures {
             let (prefix, action) = &requests[index as usize];

@@ -35,5 +35,16 @@ The log holds finished gRPC frames, so tonic's encoder, its buffer per subscribe
 **Wrong guess:** that encoding and copies were a large part. The first row gained a seventh. What remains is 37% kernel, of which a third is the loopback receiver, 7% AES-GCM, 4% copies, and cache misses spread over hyper, h2, rustls and tokio,
 with no function above 1.3%. A plain TLS stream beside gRPC could at best halve the cost, for a second protocol and a second connection per relay. I did not build it.
 
-So the cores follow the number of releases, and the pacer decides. It now keeps the threads busy for a sixth of the time instead of a third, which at full size should mean 12 releases per second instead of 20.
-That trades about 17 ms of the subscribers' median on busy machines for the commits' processor time. It has not run at full size.
+## The pacer
+
+So the cores follow the number of releases, and the pacer decides. I first doubled its factor on the subscribers' wake-up delay, within the old limit of 83 ms for 334 subscribers. At full size, on saturated hosts, `readers` still took 0.25 cores.
+
+A higher limit needed another signal. The wake-up delay also grows with the bytes of a release, so 1,000 subscribers of large routes would have sat at the limit on an idle machine.
+The pacer now reads how long its threads wait in a run queue for each second that they run, and multiplies 40 µs per subscriber by 1 + 8 times its square, up to 1 ms and 300 ms.
+
+| 30 views/s on 8 cores, at a load average of 130; two runs each | Cores | Bytes per update | p50; p99 |
+| --- | --- | --- | --- |
+| Wake-up delay | 0.20, 0.23 | 11.3 | 71 to 73; 143 to 147 ms |
+| Run-queue wait | 0.12, 0.13 | 9.5 to 9.8 | 217 to 221; 399 to 424 ms |
+
+On a saturated node, relays thus get a view 150 ms later, and the commits get the processor time. A lower priority instead would also starve the reads that commands make before they write.

@@ -13,7 +13,7 @@ use tonic::Status;
 
 use super::bulk_threads::{BulkThreads, run_blocking};
 use super::delta_log::{DeltaLog, IDLE_TIMEOUT, NextDelta};
-use super::pacer::{Pacer, WakeDelays};
+use super::pacer::{Pacer, ThreadStatistics};
 use super::shared_delta::SharedDelta;
 use super::snapshots::Snapshots;
 use super::transfers::Transfers;
@@ -42,7 +42,6 @@ pub(super) struct ServedView {
 pub(super) struct Release {
     pub height: Height,
     pub certificate: Bytes,
-    pub released_at: Instant,
 }
 
 pub(super) struct Feed {
@@ -51,7 +50,7 @@ pub(super) struct Feed {
     pub snapshots: Snapshots,
     pub subscribers: Arc<Budget>,
     pub publisher: ViewPublisher,
-    pub wake_delays: WakeDelays,
+    threads: Arc<ThreadStatistics>,
     /// The view of subscriptions and transfers, and that of reads, which may be lower.
     newest: watch::Sender<Option<ServedView>>,
     readable: watch::Sender<Option<ServedView>>,
@@ -62,7 +61,12 @@ pub(super) struct Feed {
 }
 
 impl Feed {
-    pub fn start(publisher: &ViewPublisher, options: ServerOptions, runtime: &Handle) -> Arc<Self> {
+    pub fn start(
+        publisher: &ViewPublisher,
+        options: ServerOptions,
+        runtime: &Handle,
+        threads: Arc<ThreadStatistics>,
+    ) -> Arc<Self> {
         let metrics = publisher.get_metrics();
         let subscribers = Budget::new(
             "max_subscriber_count",
@@ -75,7 +79,7 @@ impl Feed {
             snapshots: Snapshots::default(),
             subscribers: Arc::new(subscribers.with_gauge(&metrics.subscribers)),
             publisher: publisher.clone(),
-            wake_delays: WakeDelays::default(),
+            threads,
             newest: watch::Sender::new(None),
             readable: watch::Sender::new(None),
             release: watch::Sender::new(None),
@@ -151,7 +155,6 @@ impl Feed {
                     Release {
                         height: view.get_height(),
                         certificate,
-                        released_at: now,
                     }
                 });
                 let byte_count = deltas.evict_deltas(now.into_std());
@@ -169,7 +172,7 @@ impl Feed {
     /// it is asked for every view, except those that a later one would replace within the pause.
     async fn pause_releases(&self, pacer: &mut Pacer) {
         let (subscriber_count, now) = (self.metrics.subscribers.get() as u32, Instant::now());
-        let pause = pacer.record_release(subscriber_count, self.wake_delays.take_mean(), now);
+        let pause = pacer.record_release(subscriber_count, || self.threads.take_times(), now);
         if pause > ADOPTION_DURATION {
             self.publisher.request_every_view(false);
             sleep_until(now + pause - ADOPTION_DURATION).await;

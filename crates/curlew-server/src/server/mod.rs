@@ -46,6 +46,7 @@ use self::feed::Feed;
 use self::handshake::Handshaker;
 pub use self::health::add_health_service;
 pub use self::message_stream::{decode_messages, encode_messages};
+use self::pacer::ThreadStatistics;
 use self::service::ViewServer;
 use crate::limits::{ConnectionLimits, Listener, MAX_GRPC_CONNECTION_COUNT};
 use crate::{ServerMetrics, ViewPublisher};
@@ -64,7 +65,7 @@ pub struct ServerOptions {
     pub max_subscriber_count: usize,
     /// Most readers that fetch the table at one time. Each holds up to 100 KiB of unsent responses.
     pub max_transfer_count: usize,
-    /// Longest pause between two updates of a subscription. With few subscribers it is shorter.
+    /// Longest pause between two updates of a subscription. It is shorter with few subscribers or idle processors.
     pub update_interval: Duration,
     /// Threads that serve readers' connections. Defaults to half of the processors, from 2 to 8.
     pub reader_thread_count: usize,
@@ -78,7 +79,7 @@ impl Default for ServerOptions {
             max_connection_count: MAX_GRPC_CONNECTION_COUNT,
             max_subscriber_count: 4096,
             max_transfer_count: 512,
-            update_interval: Duration::from_millis(100),
+            update_interval: Duration::from_millis(300),
             reader_thread_count: available_parallelism()
                 .map_or(2, |count| (count.get() / 2).clamp(2, 8)),
             retired_keys: HashMap::new(),
@@ -130,7 +131,8 @@ impl GrpcServer {
 
         let routes = add_standard_services(routes).map_err(io::Error::other)?;
 
-        let reader_runtime = build_reader_runtime(options.reader_thread_count)?;
+        let threads = Arc::<ThreadStatistics>::default();
+        let reader_runtime = build_reader_runtime(options.reader_thread_count, threads.clone())?;
         let handshake_runtime = Builder::new_multi_thread()
             .thread_name("handshakes")
             .on_thread_start(|| lower_thread_priority(SERVER_NICE_INCREMENT))
@@ -141,7 +143,7 @@ impl GrpcServer {
         let handshake_handle = handshake_runtime.handle().clone();
         let runtimes = Arc::new(Runtimes(vec![reader_runtime, handshake_runtime]));
         let (metrics, shutdown) = (publisher.get_metrics(), CancellationToken::new());
-        let feed = Feed::start(publisher, options.clone(), &reader_handle);
+        let feed = Feed::start(publisher, options.clone(), &reader_handle, threads);
         let acceptor = Arc::new(Acceptor {
             access: AccessControl::new(AccessPolicy {
                 tls_config: Arc::new(tls_config),
@@ -226,13 +228,19 @@ pub fn lower_thread_priority(nice_increment: i32) {
     }
 }
 
-fn build_reader_runtime(thread_count: usize) -> io::Result<Runtime> {
+fn build_reader_runtime(
+    thread_count: usize,
+    threads: Arc<ThreadStatistics>,
+) -> io::Result<Runtime> {
     Builder::new_multi_thread()
         .thread_name("readers")
         .worker_threads(thread_count)
         // One more than bulk work may use, for the delta that current subscribers wait for.
         .max_blocking_threads(BULK_THREAD_COUNT + 1)
-        .on_thread_start(|| lower_thread_priority(SERVER_NICE_INCREMENT))
+        .on_thread_start(move || {
+            lower_thread_priority(SERVER_NICE_INCREMENT);
+            threads.add_current_thread();
+        })
         .enable_all()
         .build()
 }

@@ -1,46 +1,66 @@
-//! Bounds the processor time that updates to subscribers take, and delays a view only for that
-//! (`journal/1102-pacing-and-relay-trees.md`).
+//! Releases views less often while the server's threads wait for processors, which leaves those to
+//! the commits (`journal/1300-a-log-of-encoded-deltas.md`).
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
-/// A release costs the server about 30 µs per subscriber. So the shorter interval uses most of a
-/// core, and the longer one, which applies while the processors are busy, an eighth.
+/// A release costs the server about 30 µs per subscriber, so this uses most of an idle core.
 const MIN_INTERVAL_PER_SUBSCRIBER: Duration = Duration::from_micros(40);
-const MAX_INTERVAL_PER_SUBSCRIBER: Duration = Duration::from_micros(250);
-/// The mean subscriber waits for half of a release, so this keeps the threads busy a sixth of the time.
-const INTERVAL_PER_MEAN_WAKE_DELAY: u32 = 12;
+/// The interval grows by this factor times the square of the contention, up to the limit.
+const CONTENTION_FACTOR: f64 = 8.0;
+const MAX_SLOWDOWN: f64 = 25.0;
+const SAMPLING_INTERVAL: Duration = Duration::from_millis(100);
 /// Releases that may follow each other at once after a quiet period.
 const BURST_RELEASE_COUNT: u32 = 2;
 
-/// The times from a release until the subscribers that waited for it ran.
+/// The nanoseconds for which threads have run, and have waited in a run queue.
+type SchedulerTimes = [u64; 2];
+
+/// The `schedstat` file of each of the server's threads, with its last values.
 #[derive(Default)]
-pub(super) struct WakeDelays {
-    total_us: AtomicU64,
-    count: AtomicU64,
+pub(super) struct ThreadStatistics(Mutex<Vec<(File, SchedulerTimes)>>);
+
+impl ThreadStatistics {
+    pub fn add_current_thread(&self) {
+        match File::open("/proc/thread-self/schedstat") {
+            Ok(file) => self.0.lock().push((file, [0; 2])),
+            Err(error) => tracing::warn!(%error, "cannot read the thread's wait for processors"),
+        }
+    }
+
+    /// Returns the sums since the last call, and forgets the threads that have ended.
+    pub fn take_times(&self) -> SchedulerTimes {
+        let mut sums = [0; 2];
+        self.0.lock().retain_mut(|(file, previous)| {
+            let Some(times) = read_times(file) else {
+                return false;
+            };
+            sums = [0, 1].map(|index| sums[index] + times[index].saturating_sub(previous[index]));
+            *previous = times;
+            true
+        });
+        sums
+    }
 }
 
-impl WakeDelays {
-    pub fn record_delay(&self, delay: Duration) {
-        (self.total_us).fetch_add(delay.as_micros() as u64, Ordering::Relaxed);
-        self.count.fetch_add(1, Ordering::Relaxed);
-    }
-
-    pub fn take_mean(&self) -> Duration {
-        let [total_us, count] =
-            [&self.total_us, &self.count].map(|sum| sum.swap(0, Ordering::Relaxed));
-        Duration::from_micros(total_us / count.max(1))
-    }
+fn read_times(file: &File) -> Option<SchedulerTimes> {
+    let mut bytes = [0; 64];
+    let length = file.read_at(&mut bytes, 0).ok()?;
+    let mut fields = str::from_utf8(&bytes[..length]).ok()?.split(' ');
+    Some([fields.next()?.parse().ok()?, fields.next()?.parse().ok()?])
 }
 
 /// A token bucket of releases.
 pub(super) struct Pacer {
     max_interval: Duration,
     full_at: Instant,
-    /// A moving average.
-    wake_delay: Duration,
+    sample_at: Instant,
+    /// Moving sums.
+    times: SchedulerTimes,
 }
 
 impl Pacer {
@@ -48,21 +68,28 @@ impl Pacer {
         Self {
             max_interval,
             full_at: now,
-            wake_delay: Duration::ZERO,
+            sample_at: now,
+            times: [0; 2],
         }
     }
 
-    /// Returns the pause before the next release. `wake_delay` is the mean of the previous one.
+    /// Returns the pause before the next release.
     pub fn record_release(
         &mut self,
         subscriber_count: u32,
-        wake_delay: Duration,
+        take_times: impl FnOnce() -> SchedulerTimes,
         now: Instant,
     ) -> Duration {
-        self.wake_delay = (self.wake_delay * 7 + wake_delay.min(self.max_interval)) / 8;
-        let interval = (self.wake_delay * INTERVAL_PER_MEAN_WAKE_DELAY)
-            .max(MIN_INTERVAL_PER_SUBSCRIBER * subscriber_count)
-            .min(MAX_INTERVAL_PER_SUBSCRIBER * subscriber_count)
+        if now >= self.sample_at {
+            let times = take_times();
+            self.times = [0, 1].map(|index| self.times[index] * 3 / 4 + times[index]);
+            self.sample_at = now + SAMPLING_INTERVAL;
+        }
+        let [run_ns, wait_ns] = self.times;
+        let contention = wait_ns as f64 / run_ns.max(1) as f64;
+        let slowdown = (1.0 + CONTENTION_FACTOR * contention.powi(2)).min(MAX_SLOWDOWN);
+        let interval = (MIN_INTERVAL_PER_SUBSCRIBER * subscriber_count)
+            .mul_f64(slowdown)
             .min(self.max_interval);
         self.full_at = self.full_at.max(now) + interval;
         let pause = (self.full_at - now).saturating_sub(interval * (BURST_RELEASE_COUNT - 1));
@@ -75,15 +102,12 @@ mod tests {
     use super::*;
 
     /// Returns the releases in the tenth second, with a new view every 10 ms.
-    fn count_releases((subscriber_count, wake_delay_ms): (u32, u64)) -> usize {
+    fn count_releases((subscriber_count, wait_percent): (u32, u64)) -> usize {
         let start = Instant::now();
-        let mut pacer = Pacer::new(Duration::from_millis(100), start);
+        let mut pacer = Pacer::new(Duration::from_millis(250), start);
         let find_next = |time: &Instant| {
-            let pause = pacer.record_release(
-                subscriber_count,
-                Duration::from_millis(wake_delay_ms),
-                *time,
-            );
+            let take_times = || [100_000, 1000 * wait_percent];
+            let pause = pacer.record_release(subscriber_count, take_times, *time);
             Some(*time + pause.max(Duration::from_millis(10)))
         };
         std::iter::successors(Some(start), find_next)
@@ -94,15 +118,28 @@ mod tests {
 
     #[test]
     fn release_every_view_until_subscribers_cost_too_much() {
-        let cases = [(1, 0), (250, 0), (500, 0), (4000, 0)];
+        let cases = [(1, 0), (250, 0), (500, 0), (2500, 0)];
         assert_eq!(cases.map(count_releases), [100, 100, 50, 10]);
     }
 
     #[test]
     fn release_less_often_while_many_subscribers_wait_for_processor() {
-        assert_eq!(
-            [(1, 50), (200, 50), (400, 50)].map(count_releases),
-            [100, 20, 10]
-        );
+        let cases = [(1, 900), (50, 900), (250, 100), (400, 300)];
+        assert_eq!(cases.map(count_releases), [100, 20, 11, 4]);
+    }
+
+    #[test]
+    fn read_run_time_of_thread_until_it_ends() {
+        let statistics = ThreadStatistics::default();
+        let add_and_run = || {
+            statistics.add_current_thread();
+            while statistics.take_times()[0] == 0 {
+                assert_eq!(statistics.0.lock().len(), 1);
+            }
+        };
+        std::thread::scope(|scope| scope.spawn(add_and_run).join().unwrap());
+        while !statistics.0.lock().is_empty() {
+            statistics.take_times();
+        }
     }
 }

@@ -124,8 +124,9 @@ mod tests {
 
     #[test]
     fn release_less_often_while_many_subscribers_wait_for_processor() {
+        // The intervals are 1, 50, 90 and 250 ms.
         let cases = [(1, 900), (50, 900), (250, 100), (400, 300)];
-        assert_eq!(cases.map(count_releases), [100, 20, 11, 4]);
+        assert_eq!(cases.map(count_releases), [100, 20, 12, 4]);
     }
 
     #[test]

@@ -187,7 +187,7 @@ impl Signer for NodeKeys {
 #[derive(Clone)]
 pub struct OperatorKey {
     operator_id: OperatorId,
-    key: SigningKey,
+    key: ed25519::RequestSigningKey,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -202,7 +202,7 @@ impl OperatorKey {
     pub fn generate(operator_id: OperatorId, rng: &mut impl CryptoRng) -> Self {
         Self {
             operator_id,
-            key: SigningKey::new(rng),
+            key: ed25519::RequestSigningKey::new(SigningKey::new(rng).to_bytes()),
         }
     }
 
@@ -211,18 +211,18 @@ impl OperatorKey {
     }
 
     pub fn get_public_key(&self) -> PublicKey {
-        ed25519::get_public_key(&self.key)
+        self.key.get_public_key()
     }
 
     pub(crate) fn sign_message(&self, message: &[u8]) -> Signature {
-        ed25519::sign_message(&self.key, Domain::OperatorRequest, message)
+        self.key.sign_message(message)
     }
 
     pub fn to_toml(&self) -> String {
         format_toml(&OperatorKeyFile {
             format_version: FORMAT_VERSION,
             operator_id: self.operator_id,
-            operator_secret: SecretBytes(self.key.to_bytes()),
+            operator_secret: SecretBytes(self.key.secret),
         })
     }
 
@@ -230,7 +230,7 @@ impl OperatorKey {
         let file: OperatorKeyFile = parse_toml("operator key file", text)?;
         Ok(Self {
             operator_id: file.operator_id,
-            key: file.operator_secret.0.into(),
+            key: ed25519::RequestSigningKey::new(file.operator_secret.0),
         })
     }
 }

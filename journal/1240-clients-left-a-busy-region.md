@@ -35,10 +35,16 @@ Three attacks took up to 1,700 ms, and were an expected failure. All 14 now stay
 | A request that has been moved counts as hedged | Under 1,500, but 102 copies after the step. Rejected. |
 | A request that two streams hold goes to three more | **1,403; 1,401** |
 
-The limit of `rate + 72` extra transmissions around the timeout is back too.
+The limit of `rate + 72` extra transmissions around the timeout is back too. So is that of 3,072 for 1,500 requests in a sudden outage, where there were 3,514:
+requests that two nodes have failed now go one at a time to a stream that is not committing.
+
+**On real processes,** Peak on 16 nodes then had a p99 of 324 and 371 ms, against 371, 370 and 430 for 0.4.0. That build also had a larger forward window, so this change's own gain is not known.
 
 ## What is left
 
 - A saturated cluster still gets two free copies and 2.5 probes per client and second. A timer without the limit of 800 ms would end that, but a faulty node could then raise it step by step beyond the promise.
 - A node that delays a third of its requests by 270 ms keeps its clients. That differs too little from a busy cluster.
-- The other looser bounds of entry 1163 follow from the limit of two connections per second, except for 3,514 transmissions of 1,500 requests in a sudden outage, where 0.4.0 had 3,072.
+- The other looser bounds of entry 1163 follow from the limit of two connections per second.
+- A stall of all nodes looks like a paused ingress, so each client spends its budget: 7, 23 and 30 copies in stalls of 0.5, 0.9 and 1.5 s. A budget of a quarter of a second gave 4, 16 and 19.
+  But a paused home node then cost 930 ms instead of 790, and one attack 1,627 ms, so we rejected it. Only a notice from a node that it is alive and waiting could tell the two apart.
+- On a machine with 33 to 42% steal, on which the cluster collapsed, clients still sent 290,000 copies and repeated transmissions for 240,000 requests. In a local collapse, three fifths were hedges, and most others followed a refusal.

@@ -8,6 +8,7 @@ use crate::{Connector, Error};
 /// The failures of one request.
 pub struct Failures {
     tally: FailureTally,
+    pub failure_count: usize,
     /// The nodes that have denied the request.
     pub denying_nodes: NodeSet,
     /// The nodes that have answered in another way, and so may have admitted it.
@@ -22,6 +23,7 @@ impl Failures {
     pub fn new(connector: &Connector) -> Self {
         Self {
             tally: FailureTally::new(connector),
+            failure_count: 0,
             denying_nodes: NodeSet::default(),
             reached_nodes: NodeSet::default(),
             is_table_full: false,
@@ -38,6 +40,7 @@ impl Failures {
         connector: &Connector,
     ) -> Option<Error> {
         self.tally.add_failure(node, failure.clone());
+        self.failure_count += 1;
         if let Some(nodes) = &mut self.called_nodes {
             nodes.remove(node);
         }

@@ -418,8 +418,12 @@ impl Dispatcher {
     /// Whether stream `index` can take the request with `tag` now.
     fn may_send(&self, index: StreamIndex, tag: Tag, now: Instant) -> bool {
         let pending = &self.requests.requests[&tag];
-        (self.set).may_send(index, pending.request.get_author(), pending.is_retry, now)
-            && !self.has_tried(index, tag)
+        (self.set).may_send(
+            index,
+            pending.request.get_author(),
+            pending.is_limited(),
+            now,
+        ) && !self.has_tried(index, tag)
     }
 
     /// Whether the node of stream `index` holds the request with `tag`, or has denied it.
@@ -654,8 +658,12 @@ impl Dispatcher {
             if is_backlog && self.backlog_budget < cost && !is_idle() {
                 return;
             }
+            // A stream's first credit arrives sooner than a worse stream could commit.
+            let is_starting = |index: usize| self.set.is_starting(index, now) && is_new;
             let selector = &self.set.selector;
-            let Some(best) = selector.find_best(|index| self.may_send(index, tag, now)) else {
+            let best =
+                selector.find_best(|index| self.may_send(index, tag, now) || is_starting(index));
+            let Some(best) = best.filter(|&index| self.may_send(index, tag, now)) else {
                 let untried = selector.find_best(|index| !self.has_tried(index, tag));
                 if untried.is_some() {
                     return;

@@ -45,6 +45,11 @@ impl PendingRequest {
         })
     }
 
+    /// Whether a node has refused it as overloaded, or two have failed it. The next would probably too.
+    pub fn is_limited(&self) -> bool {
+        self.is_retry || (self.failures.as_ref()).is_some_and(|failures| failures.failure_count > 1)
+    }
+
     pub fn has_failed_at(&self, node: NodeIndex) -> bool {
         (self.failures.as_ref()).is_some_and(|failures| failures.has_failed(node))
     }

@@ -143,20 +143,28 @@ impl StreamSet {
         self.get_timeout(index, now).is_some_and(|time| now >= time)
     }
 
-    /// Whether the stream can take a request of `operator`. One that `is_retry` was refused as
-    /// overloaded. Those go one at a time to a node whose last answer was no receipt.
+    /// Whether the stream has just begun to connect, and has no credit from its node yet.
+    pub fn is_starting(&self, index: StreamIndex, now: Instant) -> bool {
+        let stream = &self.streams[index];
+        matches!(stream.phase, Phase::Connecting | Phase::Open)
+            && stream.state.credit.is_none()
+            && now < stream.opened_at + DELTA
+    }
+
+    /// Whether the stream can take a request of `operator`. Those with `is_limited`
+    /// go one at a time to a node whose last answer was no receipt.
     pub fn may_send(
         &self,
         index: StreamIndex,
         operator: Author,
-        is_retry: bool,
+        is_limited: bool,
         now: Instant,
     ) -> bool {
         let stream = &self.streams[index];
         let is_committing = stream.failure.is_none() && stream.receipt_at > stream.opened_at;
         stream.phase != Phase::Closed
             && stream.state.has_credit(operator, now)
-            && (!is_retry || is_committing || stream.state.get_operator_cost(operator) == 0)
+            && (!is_limited || is_committing || stream.state.get_operator_cost(operator) == 0)
     }
 
     pub fn is_overloaded(&self, index: StreamIndex) -> bool {

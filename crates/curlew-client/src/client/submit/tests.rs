@@ -8,7 +8,7 @@ use std::time::Duration;
 use curlew_rpc::tls::ClientAuthority;
 use curlew_table::Update;
 use curlew_types::genesis::{Spec, generate_cluster};
-use curlew_types::{Height, NodeIndex, WireRequest, sign_request};
+use curlew_types::{DELTA, Height, NodeIndex, WireRequest, sign_request};
 use rand::rngs::{SmallRng, StdRng};
 use rand::{RngExt, SeedableRng};
 use tokio::time::Instant;
@@ -430,6 +430,30 @@ fn stay_in_region_of_slow_cluster() {
 }
 
 #[test]
+fn wait_for_first_credit_of_nearest_stream() {
+    let ((connector, request), start) = (&CLUSTERS[0], Instant::now());
+    let list_streams = |commands: Vec<Command>| {
+        Vec::from_iter(commands.into_iter().filter_map(|command| match command {
+            Command::Send(index, ..) => Some(index),
+            _ => None,
+        }))
+    };
+    for (credit, delay, expected_index) in [(Some(24_750), DELTA / 10, 0), (None, DELTA, 1)] {
+        let mut dispatcher =
+            Dispatcher::new(connector.clone(), &mut StdRng::seed_from_u64(0), start);
+        for tag in 0..150 {
+            dispatcher.submit_request(tag, request.clone(), start + SUBMIT_TIMEOUT, start);
+        }
+        assert_eq!(list_streams(dispatcher.poll_commands(start)), [0; 100]);
+        if let Some(credit) = credit {
+            dispatcher.handle_credit(0, credit, false, start + delay);
+        }
+        let commands = dispatcher.poll_commands(start + delay);
+        assert_eq!(list_streams(commands), [expected_index; 50]);
+    }
+}
+
+#[test]
 fn leave_failed_home_region_and_return_after_heal() {
     for outage in OUTAGES {
         let react = |sent: Transmission| {
@@ -792,7 +816,7 @@ fn limit_retries_under_overload_and_outage() {
     // Without a limit, each request would go to all 16 nodes.
     for (code, request_count, burst_count) in [
         (Code::ResourceExhausted, 500, 20),
-        (Code::Unavailable, 1500, 3500),
+        (Code::Unavailable, 1500, 3000),
     ] {
         let kind = NodeFailure::from(Status::new(code, "")).kind;
         for seed in 0..40 {
@@ -996,8 +1020,11 @@ fn simulate_upload(progress_ms: u64) -> (usize, Vec<u64>) {
         }
         for command in dispatcher.poll_commands(now) {
             match command {
-                Command::Open(index, _) => dispatcher.handle_connection(index, now),
-                Command::Send(..) => sent_count += usize::from(time_ms <= progress_ms),
+                Command::Open(index, _) => {
+                    dispatcher.handle_connection(index, now);
+                    dispatcher.handle_credit(index, 24_750, false, now);
+                }
+                Command::Send(..) => sent_count += usize::from(time_ms <= progress_ms.max(100)),
                 Command::Close(_) => assert!(time_ms > progress_ms.min(20_000)),
                 Command::Fail(..) => failed_ms.push(time_ms),
                 Command::Call(..) => panic!("no node has denied a request"),

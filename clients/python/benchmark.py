@@ -177,19 +177,39 @@ def record_rust_arrivals(command: list[str], stop_s: float, sender: Connection) 
     sender.send(arrivals)
 
 
-async def record_python_arrivals(path: Path, stop_s: float) -> tuple[list[Arrival], int]:
-    """Also counts the changes, and compares the last of each prefix with the last table."""
+async def record_python_arrivals(
+    path: Path, stop_s: float, keep_interval: int
+) -> tuple[list[Arrival], int]:
+    """Also counts the changes, and compares the last of each kept prefix with the last table."""
     arrivals, routes, change_count = list[Arrival](), dict[Prefix, Route | None](), 0
     async with Client(ClientConfig.load(path), TIMEOUT_S) as client:
         async for update in client.watch_table():
             arrivals.append((update.certificate.height, time.monotonic()))
-            routes |= update.changes
+            routes.update(
+                change
+                for change in update.changes.items()
+                if hash(change[0].network_address) % keep_interval == 0
+            )
             change_count += len(update.changes)
             if time.monotonic() > stop_s:
                 break
     for prefix, route in routes.items():
         assert (entry := update.table.get_entry(prefix)) and entry.route == route
     return arrivals, change_count
+
+
+@contextmanager
+def record_collector_pauses() -> Iterator[list[float]]:
+    """Yields the durations of the cycle collector's passes in seconds, as they occur."""
+    durations_s = list[float]()
+
+    def record_phase(phase: str, _: object) -> None:
+        now_s = time.monotonic()
+        durations_s.append(now_s if phase == "start" else now_s - durations_s.pop())
+
+    gc.callbacks.append(record_phase)
+    yield durations_s
+    gc.callbacks.remove(record_phase)
 
 
 def measure_watch(options: Options, directory: Path) -> None:
@@ -212,7 +232,9 @@ def measure_watch(options: Options, directory: Path) -> None:
         arguments = (list(map(str, command)), stop_s, sender)
         multiprocessing.Process(target=record_rust_arrivals, args=arguments).start()
         started_cpu_s = time.process_time()
-        arrivals, change_count = asyncio.run(record_python_arrivals(path, stop_s + 1))
+        with record_collector_pauses() as pauses_s:
+            recording = record_python_arrivals(path, stop_s + 1, options.keep_interval)
+            arrivals, change_count = asyncio.run(recording)
         cpu_s, rust_arrivals = time.process_time() - started_cpu_s, receiver.recv()
         error_output = replay.communicate()[1]
     assert replay.returncode == 0, error_output
@@ -223,6 +245,7 @@ def measure_watch(options: Options, directory: Path) -> None:
             index = bisect_left(arrivals, (height,))
             # A view that the Python watch never reached counts with the time of its last one.
             lags_ms.append(1000 * (arrivals[min(index, len(arrivals) - 1)][1] - arrived_s))
+    slowest_index = lags_ms.index(max(lags_ms))
     lags_ms.sort()
     watched_s = arrivals[-1][1] - arrivals[0][1]
     report_value("Changes of `watch_table`", change_count / watched_s, "per second")
@@ -230,6 +253,8 @@ def measure_watch(options: Options, directory: Path) -> None:
     for name, fraction in (("median", 0.5), ("p99", 0.99), ("maximum", 1)):
         lag_ms = lags_ms[round(fraction * (len(lags_ms) - 1))]
         report_value(f"Its lag behind Rust, {name} of {len(lags_ms)} views", lag_ms, "ms")
+    report_value("Views before the slowest", slowest_index, "views")
+    report_value("The cycle collector's longest pause", 1000 * max(pauses_s), "ms")
 
 
 CALL_MEASUREMENTS = {
@@ -249,6 +274,7 @@ def parse_options() -> Options:
         ("--prefixes", 2_000_000, "table size"),
         ("--rate", 20_000, "updates per second beside the watch"),
         ("--batch-size", 1, "those updates per request"),
+        ("--keep-interval", 1, "the watch keeps and checks the routes of one prefix in this many"),
         ("--tasks", 20_000, "concurrent calls of submit_change"),
         ("--duration-s", 8, "length of each rate's measurement, and a third of the watch's"),
         ("--base-port", 19_000, "first of 1,000 loopback ports"),

@@ -1,9 +1,10 @@
 //! Converts addresses, prefixes, routes and entries between Python and Rust.
 
-use std::collections::HashMap;
 use std::net::IpAddr;
+use std::sync::{LazyLock, Mutex};
 
 use curlew_table::{Entry, Prefix, Route};
+use foldhash::HashMap;
 use pyo3::exceptions::PyTypeError;
 use pyo3::intern;
 use pyo3::prelude::*;
@@ -11,6 +12,7 @@ use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyBytes, PyTuple, PyType};
 
 use crate::errors::build_value_error;
+use crate::lock;
 
 /// A Python class that is imported at its first use.
 struct Class {
@@ -43,6 +45,12 @@ static IPV4_NETWORK: Class = Class::new("ipaddress", "IPv4Network");
 static IPV6_NETWORK: Class = Class::new("ipaddress", "IPv6Network");
 static ROUTE: Class = Class::new("curlew.route", "Route");
 static ENTRY: Class = Class::new("curlew.route", "Entry");
+
+/// The tuples of recent next-hop lists, which routes share. It is locked only with the interpreter
+/// lock and while no Python code runs, so a `fork` never inherits it locked.
+static NEXT_HOP_TUPLES: LazyLock<Mutex<HashMap<Vec<IpAddr>, Py<PyTuple>>>> =
+    LazyLock::new(Mutex::default);
+const MAX_NEXT_HOP_TUPLE_COUNT: usize = 1 << 15;
 
 /// The Rust form of a `curlew.Route`, which each instance holds as `_checked`.
 #[pyclass(frozen, module = "curlew._native")]
@@ -101,15 +109,13 @@ pub fn extract_route(route: &Bound<'_, PyAny>) -> PyResult<Option<Route>> {
 pub struct ValueBuilder<'py> {
     py: Python<'py>,
     routes: HashMap<Route, Py<PyAny>>,
-    addresses: HashMap<IpAddr, Bound<'py, PyAny>>,
 }
 
 impl<'py> ValueBuilder<'py> {
     pub fn new(py: Python<'py>) -> Self {
         Self {
             py,
-            routes: HashMap::new(),
-            addresses: HashMap::new(),
+            routes: HashMap::default(),
         }
     }
 
@@ -129,10 +135,8 @@ impl<'py> ValueBuilder<'py> {
         if let Some(object) = self.routes.get(route) {
             return Ok(object.clone_ref(self.py));
         }
-        let next_hops = (route.get_next_hops().iter()).map(|address| self.build_address(*address));
-        let next_hops = next_hops.collect::<PyResult<Vec<_>>>()?;
         let arguments = (
-            PyTuple::new(self.py, next_hops)?,
+            self.build_next_hops(route.get_next_hops())?,
             route.get_metric(),
             PyTuple::new(self.py, route.get_weights())?,
             route.is_discard(),
@@ -162,12 +166,17 @@ impl<'py> ValueBuilder<'py> {
         longest_match.map(build_pair).transpose()
     }
 
-    fn build_address(&mut self, address: IpAddr) -> PyResult<Bound<'py, PyAny>> {
-        if let Some(object) = self.addresses.get(&address) {
-            return Ok(object.clone());
+    fn build_next_hops(&self, next_hops: &[IpAddr]) -> PyResult<Py<PyTuple>> {
+        if let Some(tuple) = lock(&NEXT_HOP_TUPLES).get(next_hops) {
+            return Ok(tuple.clone_ref(self.py));
         }
-        let object = address.into_pyobject(self.py)?;
-        self.addresses.insert(address, object.clone());
-        Ok(object)
+        let tuple = PyTuple::new(self.py, next_hops)?.unbind();
+        let mut tuples = lock(&NEXT_HOP_TUPLES);
+        let evicted =
+            (tuples.len() >= MAX_NEXT_HOP_TUPLE_COUNT).then(|| std::mem::take(&mut *tuples));
+        let replaced = tuples.insert(next_hops.into(), tuple.clone_ref(self.py));
+        // Releasing an object can run the callback of a weak reference.
+        drop((tuples, evicted, replaced));
+        Ok(tuple)
     }
 }

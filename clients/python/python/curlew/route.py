@@ -55,10 +55,13 @@ class Route:
         checked: CheckedRoute,
     ) -> Self:
         """The extension module builds the routes of a view with this, without a second check."""
-        route = object.__new__(cls)
-        vars(route).update(
-            next_hops=next_hops, metric=metric, weights=weights, discard=discard, _checked=checked
-        )
+        # `vars` would create a dictionary, which the cycle collector has to traverse.
+        route, set_field = object.__new__(cls), object.__setattr__
+        set_field(route, "next_hops", next_hops)
+        set_field(route, "metric", metric)
+        set_field(route, "weights", weights)
+        set_field(route, "discard", discard)
+        set_field(route, "_checked", checked)
         return route
 
 

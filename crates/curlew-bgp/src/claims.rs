@@ -245,12 +245,13 @@ impl Claims {
     }
 
     pub fn set_claim(&mut self, prefix: Prefix, claim: Claim) {
-        let previous = if claim == Claim::default() {
-            self.by_prefix.remove(&prefix)
+        let is_changed = if claim == Claim::default() {
+            self.by_prefix.remove(&prefix).is_some()
         } else {
-            self.by_prefix.insert(prefix, claim.clone())
+            let stored = self.by_prefix.entry(prefix).or_default();
+            std::mem::replace(stored, claim) != *stored
         };
-        if previous.unwrap_or_default() != claim {
+        if is_changed {
             self.unsaved_prefixes.insert(prefix);
             if let Some(prefixes) = &mut self.changed_prefixes {
                 prefixes.insert(prefix);

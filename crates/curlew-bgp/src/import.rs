@@ -3,7 +3,7 @@
 //! Queues hold prefixes, not changes. A prefix is compared when a request has room for it, and
 //! again after that request, so only its newest route is ever signed.
 
-use std::collections::{BTreeSet, HashSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::convert::Infallible;
 use std::time::Duration;
 
@@ -80,7 +80,7 @@ pub struct Importer {
     pass: VecDeque<Prefix>,
     next_pass_at: Instant,
     /// The prefixes of requests that have no result, or a receipt above `view`.
-    in_flight_prefixes: HashSet<Prefix>,
+    in_flight_prefixes: BTreeSet<Prefix>,
     receipts: Vec<(Height, Vec<PlannedChange>)>,
     refused_prefixes: BTreeSet<Prefix>,
     /// The prefixes whose route the operator cannot write in this epoch.
@@ -104,7 +104,7 @@ impl Importer {
             changed_prefixes,
             pass: VecDeque::new(),
             next_pass_at: Instant::now(),
-            in_flight_prefixes: HashSet::new(),
+            in_flight_prefixes: BTreeSet::new(),
             receipts: Vec::new(),
             refused_prefixes: BTreeSet::new(),
             rejected_prefixes: BTreeSet::new(),
@@ -215,13 +215,18 @@ impl Importer {
         }
         while !self.pass.is_empty() && self.pipeline.has_capacity() {
             self.next_pass_at = now + PASS_INTERVAL;
-            let prefix_count = self.pass.len().min(self.pipeline.get_max_batch_size());
+            // All requests of the window share one sync of the claims.
+            let batch_size = self.pipeline.get_max_batch_size();
+            let prefix_count =
+                (self.pass.len()).min(batch_size * self.pipeline.count_free_batches());
             let mut changes: Vec<_> = (Vec::from_iter(self.pass.drain(..prefix_count)).into_iter())
                 .filter_map(|prefix| self.plan_change(prefix, claims, &is_permitted))
                 .collect();
             changes = self.record_changes(changes, claims, &is_permitted);
-            for batch in split_requests(&mut changes, self.pipeline.get_writer(), &self.view) {
-                self.push_batch(batch);
+            for changes in changes.chunks_mut(batch_size) {
+                for batch in split_requests(changes, self.pipeline.get_writer(), &self.view) {
+                    self.push_batch(batch);
+                }
             }
         }
         self.save_claims(claims);

@@ -9,7 +9,7 @@ use curlew_testnet::reserve_port_block;
 fn print_tables_and_write_plot() {
     let (directory, ports) = (tempfile::tempdir().unwrap(), reserve_port_block().unwrap());
     let harness = Path::new(env!("CARGO_BIN_EXE_curlew-harness"));
-    let arguments = "load operations large-writes --nodes 4 --small-nodes 4 --prefixes 1000 --rates 500,1000 --step-s 2";
+    let arguments = "load operations large-writes route-add bgp-import --nodes 4 --small-nodes 4 --prefixes 1000 --rates 500,1000 --step-s 2";
     let output = Command::new(concat!(
         env!("CARGO_MANIFEST_DIR"),
         "/../../scripts/benchmark"
@@ -30,6 +30,8 @@ fn print_tables_and_write_plot() {
         "| 1,000 |",
         "| `route import` of 1,000 routes |",
         "| `route stream`, shuffled | 1,000 |",
+        "| Fastest ms |",
+        "| Routes | Seconds |",
         "| Reads with proof, one prefix per call |",
         "| Relay lookups, single |",
     ] {

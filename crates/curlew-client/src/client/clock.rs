@@ -141,6 +141,13 @@ impl Client {
         previous: Option<Clock>,
         has_stepped: bool,
     ) -> Result<Clock> {
+        if previous.is_none() {
+            // The handshakes with a quorum take most of a command's time, so they start first.
+            let state = &self.get_newest().0;
+            for node in state.connector.get_cluster().get_all_nodes().iter() {
+                state.quorum_pool.get_connection(node);
+            }
+        }
         let sample = repeat_if_delayed(|| async {
             let read = self.search_nodes(
                 self.0.minimum_read_height.get_height()?,

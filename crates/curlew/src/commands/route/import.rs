@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::Context;
 use clap::Args;
-use curlew_client::{Client, Error, VersionPolicy, ViewWatch, Writer};
+use curlew_client::{Client, VersionPolicy, ViewWatch, Writer};
 use curlew_import::{Omissions, RouteFile};
 use curlew_table::{OriginId, Prefix};
 use serde_json::json;
@@ -14,6 +14,7 @@ use super::bulk::submit_changes;
 use super::late_writes::{REQUEST_DRAIN_DELAY, list_late_prefixes, refresh_view_at};
 use super::origins::resolve_origin;
 use super::plan::{Difference, FileArguments, Plan};
+use super::prefetch::TablePrefetch;
 use super::{ReadArguments, describe_origin, format_prefixes, open_named_writer};
 use crate::exit::Failure;
 use crate::{GlobalOptions, output};
@@ -49,7 +50,7 @@ pub struct ImportArguments {
 
 pub async fn diff_routes(arguments: DiffArguments, options: &GlobalOptions) -> anyhow::Result<()> {
     let (client, _) = options.open_client()?;
-    let file = arguments.source.read_file()?;
+    let file = arguments.source.read_file(|_| {})?;
     if let Err(error) = check_last_rows(&file) {
         output::print_notice(format!("warning: {error}"));
     }
@@ -86,8 +87,10 @@ pub async fn import_routes(
     options: &GlobalOptions,
 ) -> anyhow::Result<()> {
     let (started_at, target) = (Instant::now(), arguments.source.origin.as_deref());
-    let mut target_writer = Some(open_named_writer(target, options).await?);
-    let file = arguments.source.read_file()?;
+    let target_writer = open_named_writer(target, options).await?;
+    let prefetch = TablePrefetch::new(target_writer.get_client());
+    let file = (arguments.source).read_file(|byte_count| prefetch.handle_progress(byte_count))?;
+    let mut target_writer = Some(target_writer);
     if arguments.replace {
         check_last_rows(&file)?;
     }
@@ -113,7 +116,7 @@ pub async fn import_routes(
         if has_several_origins && !options.json {
             output::print_line(format!("origin {name}:"))?;
         }
-        let result = import_origin(writer, file, started_at, &arguments, options).await;
+        let result = import_origin(writer, file, &prefetch, started_at, &arguments, options).await;
         match has_several_origins {
             true => result.with_context(|| format!("stopped in origin {name}"))?,
             false => result?,
@@ -125,6 +128,7 @@ pub async fn import_routes(
 async fn import_origin(
     writer: Writer,
     file: RouteFile,
+    prefetch: &TablePrefetch,
     started_at: Instant,
     arguments: &ImportArguments,
     options: &GlobalOptions,
@@ -176,11 +180,11 @@ async fn import_origin(
         let max_withdrawals =
             (arguments.max_withdrawals).or((announcement_count == 0).then_some(usize::MAX));
         let (plan, replacement) =
-            plan_replacement(&writer, file, max_withdrawals, issued_at).await?;
+            plan_replacement(&writer, file, max_withdrawals, prefetch, issued_at).await?;
         (plan, Some(replacement))
     } else {
-        let plan = Plan::fetch_entries(&writer, file, arguments.dry_run, issued_at).await;
-        (plan.map_err(Error::report_lag_as_unavailable)?, None)
+        let plan = Plan::fetch_entries(&writer, file, arguments.dry_run, prefetch, issued_at);
+        (plan.await?, None)
     };
     drop(progress_bar);
     let (summary, mut fields) = plan.summarize_changes();
@@ -320,10 +324,10 @@ async fn plan_replacement(
     writer: &Writer,
     file: RouteFile,
     max_withdrawals: Option<usize>,
+    prefetch: &TablePrefetch,
     issued_at: Instant,
 ) -> anyhow::Result<(Plan, Replacement)> {
-    let watch = writer.get_client().watch_views().await;
-    let watch = watch.map_err(Error::report_lag_as_unavailable)?;
+    let watch = prefetch.watch_views(writer.get_client()).await?;
     let view = watch.get_view();
     let is_in_scope = writer.build_scope_filter()?;
     let mut undecided_prefixes = writer.find_undecided_prefixes(view.get_table());

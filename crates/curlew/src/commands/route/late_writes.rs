@@ -6,6 +6,7 @@ use anyhow::Context;
 use curlew_archive::may_be_undo;
 use curlew_client::{Client, SUBMIT_TIMEOUT, VersionTag, ViewWatch};
 use curlew_table::{OriginTable, Prefix};
+use curlew_types::Height;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::exit::Failure;
@@ -20,12 +21,14 @@ pub async fn refresh_view_at(
     instant: Instant,
 ) -> anyhow::Result<()> {
     sleep_until(instant).await;
-    (refresh_view(client, watch).await)
-        .context("the updates are certified, but their result is not checked")
+    let refresh = async {
+        let read = client.read_fresh_certificate().await?;
+        wait_for_height(watch, read.certificate.get_height()).await
+    };
+    (refresh.await).context("the updates are certified, but their result is not checked")
 }
 
-async fn refresh_view(client: &Client, watch: &mut ViewWatch) -> anyhow::Result<()> {
-    let height = (client.read_fresh_certificate().await?.certificate).get_height();
+pub async fn wait_for_height(watch: &mut ViewWatch, height: Height) -> anyhow::Result<()> {
     while watch.get_view().get_height() < height {
         let result = timeout(SUBMIT_TIMEOUT * 3, watch.wait_for_view()).await;
         result.map_err(|_| {

@@ -8,6 +8,7 @@ mod import;
 mod late_writes;
 mod origins;
 mod plan;
+mod prefetch;
 mod read;
 mod revert;
 mod revert_period;

@@ -5,12 +5,13 @@ use std::net::IpAddr;
 use std::path::PathBuf;
 
 use clap::Args;
-use curlew_client::{PlannedChange, Writer};
+use curlew_client::{Error, PlannedChange, Writer};
 use curlew_table::{NextHop, OriginId, OriginTable, Prefix, Record, Route, Table};
 use curlew_types::{Certificate, TABLE_FULL_REMEDY, View};
 use serde_json::{Value, json};
 use tokio::time::Instant;
 
+use super::prefetch::TablePrefetch;
 use super::{build_route, describe_route, format_prefixes, format_route};
 use crate::exit::Failure;
 use crate::output;
@@ -44,12 +45,14 @@ pub struct FileArguments {
 }
 
 impl FileArguments {
-    pub fn read_file(&self) -> anyhow::Result<RouteFile> {
+    /// `handle_progress` gets the number of bytes that have been read.
+    pub fn read_file(&self, handle_progress: impl Fn(u64)) -> anyhow::Result<RouteFile> {
         let default_route = (!self.next_hops.is_empty())
             .then(|| build_route(&self.next_hops, self.metric))
             .transpose()?;
         let progress_bar = output::start_progress_bar("reading {wide_bar} {bytes}/{total_bytes}");
         let report_progress = |position, length| {
+            handle_progress(position);
             progress_bar.set_length(length);
             progress_bar.set_position(position);
         };
@@ -140,13 +143,14 @@ impl Plan {
         writer: &Writer,
         file: RouteFile,
         needs_entry_count: bool,
+        prefetch: &TablePrefetch,
         issued_at: Instant,
-    ) -> curlew_client::Result<Self> {
+    ) -> anyhow::Result<Self> {
         let client = writer.get_client();
         let is_small_table =
             client.get_cluster().get_file().max_entry_count <= MAX_PROVEN_ROUTE_COUNT as u64;
         if needs_entry_count || is_small_table || file.routes.len() > MAX_PROVEN_ROUTE_COUNT {
-            let view = client.read_view().await?;
+            let view = prefetch.watch_views(client).await?.get_view().clone();
             writer.find_undecided_entries(view.get_table());
             return Ok(Self::from_view(
                 &view,
@@ -157,12 +161,13 @@ impl Plan {
         }
         let prefixes: Vec<_> = file.routes.iter().map(|(prefix, _)| *prefix).collect();
         let mut batches = prefixes.chunks(READ_BATCH_SIZE);
-        let mut read = writer
-            .read_entries(batches.next().unwrap_or_default())
-            .await?;
+        let read_entries = async |batch| {
+            (writer.read_entries(batch).await).map_err(Error::report_lag_as_unavailable)
+        };
+        let mut read = read_entries(batches.next().unwrap_or_default()).await?;
         let mut read_times = vec![(None, Instant::now())];
         for batch in batches {
-            let next = writer.read_entries(batch).await?;
+            let next = read_entries(batch).await?;
             read.value.extend(next.value);
             read_times.push((Some(batch[0]), Instant::now()));
             read.certificate = next.certificate;

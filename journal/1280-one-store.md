@@ -13,7 +13,7 @@ Only the node's ran on the simulated disk, so the crash safety of the others res
 The record type is a parameter of the methods, not of the log: the node and the gateway append borrowed records and read owned ones.
 A client's height file and its undecided requests use only `Disk`. Many processes share them, so neither can be a log with one writer.
 
-**Wrong guess.** I expected to delete about 500 lines. The stores lost 257 and the shared crate gained 116, because `Disk` had to grow from 11 operations to 23 for listing, shared reads and reserved space.
+**Wrong guess.** I expected to delete about 500 lines. The stores lost 257 and the shared crate gained 116, because `Disk` had to grow from 11 operations to 24 for listing, shared reads and reserved space.
 
 ## Disk failures
 
@@ -23,7 +23,7 @@ The view store, the chunk file, the archive, the gateway's log, the height file 
 To see whether they can fail, I made eight changes to the shared code: no sync of an append, of a new file, of the directory or before a read; a failed append that keeps its offset or its bytes; a torn frame that stays; and segments
 that are removed before their snapshot. The tests of `curlew-storage` caught six, and both others once they also checked the file's length.
 
-The height file's test assumes that a write inside one sector is atomic, as the product does. The node's `starting-table`, `unreachable-nodes` and cluster files are still written by path, and have no such test.
+The height file's test assumes that a write inside one sector is atomic, as the product does. The node's `unreachable-nodes` and the cluster files are still written by path, and have no such test.
 
 ## Snapshots stay as frequent
 

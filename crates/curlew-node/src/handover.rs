@@ -4,11 +4,10 @@
 //! entered, as a small delta on the table that is already on disk.
 
 use std::io;
-use std::path::Path;
 use std::sync::Arc;
 
 use curlew_protocol::{Deficits, DurableState, EpochChange, LogRecord, RateLimitState};
-use curlew_storage::files;
+use curlew_storage::Disk;
 use curlew_table::{Collection, Delta, PreparedCollection, Table};
 use curlew_types::frame::{FileFormat, Framing, HeaderError};
 use curlew_types::{
@@ -47,21 +46,17 @@ pub struct StoredStart {
 }
 
 impl StoredStart {
-    /// Adds this start to those in `directory`. The earlier ones stay, because the administrators
+    /// Adds this start to those on `disk`. The earlier ones stay, because the administrators
     /// may sign the cluster file of an earlier run.
     pub(crate) fn append_to(
         self,
-        directory: &Path,
+        disk: &dyn Disk,
         administrator_index: usize,
     ) -> storage::Result<()> {
         static WRITE_LOCK: Mutex<()> = Mutex::new(());
         let _guard = WRITE_LOCK.lock();
-        let path = directory.join(get_file_name(administrator_index));
-        let mut starts = match std::fs::read(&path) {
-            Ok(bytes) => decode_stored_starts(&bytes)?,
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
-            Err(error) => return Err(files::add_path(error, "read", &path).into()),
-        };
+        let name = get_file_name(administrator_index);
+        let mut starts = read_stored_starts(disk, &name)?.unwrap_or_default();
         // Its nonce shows that this process has written and synced it.
         if starts.last() == Some(&self) {
             return Ok(());
@@ -69,11 +64,16 @@ impl StoredStart {
         starts.retain(|start| *start != self);
         starts.push(self);
         let newest = &starts[starts.len().saturating_sub(MAX_STORED_START_COUNT)..];
-        Ok(files::write_atomically(
-            &path,
-            encode_stored_starts(newest),
-        )?)
+        Ok(disk.replace_file(&name, &encode_stored_starts(newest))?)
     }
+}
+
+fn read_stored_starts(disk: &dyn Disk, name: &str) -> storage::Result<Option<Vec<StoredStart>>> {
+    (disk
+        .read_if_present(name)?
+        .as_deref()
+        .map(decode_stored_starts))
+    .transpose()
 }
 
 pub fn encode_stored_starts(starts: &[StoredStart]) -> Vec<u8> {
@@ -258,8 +258,8 @@ impl Handover {
         let previous = cluster.select_epoch(self.cluster_hash).get_file();
         let (mut stored, mut file_names) = (Vec::new(), Vec::new());
         for name in (0..previous.administrator_keys.len()).map(get_file_name) {
-            if disk.has_file(&name)? {
-                stored.extend(decode_stored_starts(&disk.read_durable(&name)?)?);
+            if let Some(starts) = read_stored_starts(&*disk, &name)? {
+                stored.extend(starts);
                 file_names.push(name);
             }
         }
@@ -332,6 +332,25 @@ mod tests {
     use curlew_table::{Entry, Record, Route};
 
     use super::*;
+
+    #[test]
+    fn keep_stored_starts_after_each_disk_failure() {
+        let starts = [1, 2, 3].map(|byte| StoredStart {
+            boot_nonce: [byte; _],
+            delta: Delta::default(),
+        });
+        curlew_test_disk::inject_each_failure(16, |disk, start_countdown| {
+            start_countdown();
+            let is_stored = |start: &&StoredStart| (*start).clone().append_to(&**disk, 0).is_ok();
+            let stored_count = starts.iter().take_while(is_stored).count();
+            let loaded = read_stored_starts(&*disk.copy_image(), FILE_NAME).unwrap();
+            assert!(
+                loaded
+                    .unwrap_or_default()
+                    .starts_with(&starts[..stored_count])
+            );
+        });
+    }
 
     #[test]
     fn keep_route_withdrawn_when_log_replays_over_collected_snapshot() {

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_storage::{Disk, FileDisk, files};
+use curlew_storage::{Disk, FileDisk};
 use curlew_table::Table;
 use curlew_types::frame::FileFormat;
 use curlew_types::{Cluster, StartingTable};
@@ -38,13 +38,9 @@ pub(crate) fn save_view(disk: &dyn Disk, accepted: &StartingTable) -> io::Result
 
 /// Returns `None` unless the file holds a valid table of one of `cluster`'s epochs.
 pub(crate) fn load_view(directory: &Path, cluster: &Cluster) -> io::Result<Option<StartingTable>> {
-    let path = directory.join(FILE_NAME);
-    match std::fs::read(&path) {
-        Ok(bytes) => Ok((FORMAT.strip_header(&bytes).ok())
-            .and_then(|body| StartingTable::decode(body, cluster).ok())),
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        Err(error) => Err(files::add_path(error, "read", &path)),
-    }
+    let bytes = FileDisk::share(directory).read_if_present(FILE_NAME)?;
+    Ok(bytes
+        .and_then(|bytes| StartingTable::decode(FORMAT.strip_header(&bytes).ok()?, cluster).ok()))
 }
 
 /// Removes the file once a view of the node's epoch is durable.

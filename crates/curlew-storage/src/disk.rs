@@ -42,6 +42,11 @@ pub trait Disk: Send + Sync {
         self.open_file(name)
     }
 
+    /// Like [`Self::read_durable`], but returns `None` for a missing file.
+    fn read_if_present(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
+        (self.has_file(name)?.then(|| self.read_durable(name))).transpose()
+    }
+
     /// Creates a file with synced contents, whose name is not durable yet.
     fn write_file(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
         let file = self.create_file(name)?;

@@ -84,8 +84,7 @@ impl Segment {
     /// Returns `None` if the file is missing. It syncs the file, since the previous process may have
     /// ended between a write and its sync.
     pub fn read_bytes(&self) -> io::Result<Option<Vec<u8>>> {
-        let is_present = self.disk.has_file(&self.name)?;
-        (is_present.then(|| self.disk.read_durable(&self.name))).transpose()
+        self.disk.read_if_present(&self.name)
     }
 
     /// Returns the encoded records in the file's `bytes`.

@@ -1,4 +1,4 @@
-//! What the runs of a forced change have collected. The survivors may be gone at the next run.
+//! What the runs of a forced change have collected. The reachable nodes may be gone at the next run.
 
 use std::io;
 use std::path::{Path, PathBuf};

@@ -21,8 +21,8 @@ use super::closing::{Member, Preparation, build_delta};
 use super::collected::load_collected;
 use super::host::{Host, find_predecessor};
 use super::signers::Signers;
-use super::survey::{
-    HostState, RequestsByEpoch, ReturnMonitor, is_reachable, probe_hosts, survey_hosts,
+use super::table_discovery::{
+    HostState, RequestsByEpoch, ReturnMonitor, discover_tables, is_reachable, probe_hosts,
 };
 use super::unreachable_nodes::{add_nodes_from_chain, assign_callers, fetch_unreachable_nodes};
 use crate::{Error, build_input_error, check_credential, read_backup};
@@ -35,13 +35,13 @@ pub struct Coordinator {
     pub plan: ClusterFile,
     /// The nodes of `cluster` by index, and then the standbys of `plan`.
     hosts: Vec<Host>,
-    /// By index in `hosts`. `None` if `views` follows the cluster, which makes a survey unnecessary.
+    /// By index in `hosts`. `None` if `views` follows the cluster, which makes table discovery unnecessary.
     host_states: Option<Vec<HostState>>,
     return_monitor: ReturnMonitor,
     /// For each member of `plan`, its index in `hosts`.
     member_hosts: Vec<usize>,
     views: watch::Sender<Decided>,
-    /// The pending requests that the survey and earlier runs of a forced change have collected.
+    /// The pending requests that table discovery and earlier runs of a forced change have collected.
     pub collected_requests: RequestsByEpoch,
     pub is_forced: bool,
     pub timeout: Duration,
@@ -77,7 +77,7 @@ fn check_succession(plan: &ClusterFile, cluster: &Cluster) -> anyhow::Result<()>
     cluster.check_successor(plan).map_err(build_input_error)
 }
 
-pub fn build_survivor_error(host: &Host, failure: &str) -> anyhow::Error {
+pub fn build_reachable_node_error(host: &Host, failure: &str) -> anyhow::Error {
     Error::Unavailable(format!(
         "node {:?} is reachable and may hold saved updates, but has not delivered them ({failure}): \
          repair or upgrade it, raise --timeout-s, or stop it to recover without its data",
@@ -114,9 +114,9 @@ async fn find_newest_table(
         .max_by_key(Decided::get_height);
     let reachability = probe_hosts(hosts, client.get_connector().get_chain()).await;
     check_succession(plan, client.get_cluster())?;
-    // The probes may have added the earlier epoch of a survivor's view.
+    // The probes may have added the earlier epoch of a reachable node's view.
     let cluster = &client.get_connector().get_chain().get_newest();
-    let states = survey_hosts(
+    let states = discover_tables(
         hosts,
         reachability,
         &mut newest,
@@ -128,7 +128,7 @@ async fn find_newest_table(
     for (host, state) in hosts.iter().zip(&states) {
         match state {
             HostState::Failed(failure) if options.is_forced => {
-                return Err(build_survivor_error(host, failure));
+                return Err(build_reachable_node_error(host, failure));
             }
             HostState::TlsMismatch(reason) if options.is_forced => {
                 return Err(build_mismatch_error(host, reason, cluster));
@@ -272,8 +272,8 @@ impl Coordinator {
         &self.hosts[self.member_hosts[usize::from(member)]]
     }
 
-    pub fn check_survey(&self) -> anyhow::Result<()> {
-        self.return_monitor.check_survey()
+    pub fn check_discovery(&self) -> anyhow::Result<()> {
+        self.return_monitor.check_discovery()
     }
 
     /// The newest table that the coordinator holds.

@@ -10,7 +10,7 @@ mod coordinator;
 mod host;
 mod sealing;
 mod signers;
-mod survey;
+mod table_discovery;
 mod unreachable_nodes;
 
 use std::collections::BTreeMap;
@@ -203,9 +203,9 @@ impl EpochChange {
         };
         let forcing_coordinator = (sealing.as_ref().map(|sealing| &sealing.coordinator))
             .filter(|_| sealed.as_ref().is_some_and(|sealed| !sealed.has_quorum));
-        // A signature binds a key, and the signed file makes a survivor discard its table.
-        let check_survey = || forcing_coordinator.map_or(Ok(()), Coordinator::check_survey);
-        check_survey()?;
+        // A signature binds a key, and the signed file makes a reachable node discard its table.
+        let check_discovery = || forcing_coordinator.map_or(Ok(()), Coordinator::check_discovery);
+        check_discovery()?;
         let verify = |file: &ClusterFile| {
             Cluster::new(file.clone()).and_then(|next| previous.verify_successor(&next))
         };
@@ -226,7 +226,7 @@ impl EpochChange {
             verify(&file).map_err(build_input_error)?;
             files::write_atomically(path, file.to_toml())?;
         }
-        check_survey()?;
+        check_discovery()?;
         let completions = (sealed.as_ref().zip(sealing.as_ref()))
             .map(|(sealed, sealing)| sealed.send_file(&file, !sealing.keeps_file))
             .unwrap_or_default();

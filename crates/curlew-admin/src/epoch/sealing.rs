@@ -17,8 +17,8 @@ use tokio::time::Instant;
 
 use super::calls::{RETRY_INTERVAL, build_quorum_error, describe_failure, retry_call, send_file};
 use super::closing::Closing;
-use super::coordinator::{Coordinator, FetchedReply, build_survivor_error};
-use super::survey::UNREACHABLE_TIMEOUT;
+use super::coordinator::{Coordinator, FetchedReply, build_reachable_node_error};
+use super::table_discovery::UNREACHABLE_TIMEOUT;
 
 /// Yields whether a member has accepted the cluster file through `CompletePlan`.
 pub type PlanCompletion = Shared<BoxFuture<'static, bool>>;
@@ -92,7 +92,7 @@ impl<'a> SealedEpoch<'a> {
         let (coordinator, cluster) = (self.coordinator, &self.coordinator.cluster);
         // Also of the replies that count toward no quorum.
         let mut pending_by_node = BTreeMap::new();
-        let (mut failures, mut survivor_error) = (Vec::new(), None);
+        let (mut failures, mut reachable_node_error) = (Vec::new(), None);
         while let Some((node, result)) = self.calls.next().await {
             match result {
                 Ok(fetched) => {
@@ -103,7 +103,7 @@ impl<'a> SealedEpoch<'a> {
                     let (host, failure) =
                         (coordinator.get_node_host(node), describe_failure(&error));
                     if !coordinator.is_unreachable(node) && !pending_by_node.contains_key(&node) {
-                        survivor_error = Some(build_survivor_error(host, &failure));
+                        reachable_node_error = Some(build_reachable_node_error(host, &failure));
                     }
                     failures.push(format!("{:?}: {failure}", host.name));
                 }
@@ -124,7 +124,7 @@ impl<'a> SealedEpoch<'a> {
                 &failures,
             ));
         }
-        survivor_error.map_or(Ok(()), Err)?;
+        reachable_node_error.map_or(Ok(()), Err)?;
         let view = coordinator.get_view();
         (coordinator.report_progress)(format!(
             "warning: forced with {reply_count} of {} seal replies: updates saved after height {} may be lost",

@@ -8,6 +8,7 @@ use curlew_client::chain::ClusterChain;
 use curlew_protocol::{Decided, Event, Role};
 use curlew_rpc::proto::epochs_server::{Epochs, EpochsServer};
 use curlew_rpc::proto::{self, COORDINATOR_TOKEN_KEY, CertifiedDelta};
+use curlew_storage::FileDisk;
 use curlew_table::{Delta, PreparedCollection, Table};
 use curlew_types::{
     BootNonce, Cluster, ClusterFile, CoordinatorToken, NodeIndex, NodeKey, NodeKeys, Seal,
@@ -157,7 +158,7 @@ impl EpochsService {
             return Ok(previous.map(|previous| (previous.view, previous.pending)));
         }
         let is_lost = self.is_lost_member() || matches!(self.participant, Participant::Standby(_));
-        // An empty disk equals the starting table of epoch 1, but it is no survivor.
+        // An empty disk equals the starting table of epoch 1, but it holds no table.
         let is_empty = decided.get_view().is_none() && *decided.get_table() == Table::default();
         Ok((!is_lost || !is_empty).then_some((decided, Vec::new())))
     }
@@ -169,7 +170,10 @@ impl EpochsService {
             return Err("the epoch has ended".into());
         }
         StoredStart { boot_nonce, delta }
-            .append_to(&self.config.data_directory, administrator.0)
+            .append_to(
+                &*FileDisk::share(&self.config.data_directory),
+                administrator.0,
+            )
             .unwrap_or_else(|error| exit_with_failure(&error));
         Ok(boot_nonce.to_vec().into())
     }

@@ -42,7 +42,7 @@ pub async fn is_reachable(host: &Host) -> bool {
     retry_call(UNREACHABLE_TIMEOUT, probe).await.is_ok()
 }
 
-/// Keeps calling the hosts that a survey has not reached, since one that returns may hold a newer table.
+/// Keeps calling the hosts that table discovery has not reached, since one that returns may hold a newer table.
 #[derive(Default)]
 pub struct ReturnMonitor {
     returned_name: Arc<OnceLock<String>>,
@@ -58,8 +58,8 @@ impl ReturnMonitor {
         });
     }
 
-    /// Fails if the survey is outdated.
-    pub fn check_survey(&self) -> anyhow::Result<()> {
+    /// Fails if table discovery is outdated.
+    pub fn check_discovery(&self) -> anyhow::Result<()> {
         self.returned_name.get().map_or(Ok(()), |name| {
             Err(Error::Unavailable(format!(
                 "node {name:?} has become reachable, and may hold saved updates that only another run collects"
@@ -84,7 +84,7 @@ pub async fn probe_hosts(hosts: &[Host], chain: &ClusterChain) -> Vec<bool> {
 
 /// Raises `newest` to the newest table of the reachable `hosts`, adds their votes of earlier epochs
 /// to `requests`, and returns the state of each.
-pub async fn survey_hosts(
+pub async fn discover_tables(
     hosts: &[Host],
     reachability: Vec<bool>,
     newest: &mut Option<Decided>,

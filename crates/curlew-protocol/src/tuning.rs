@@ -30,7 +30,7 @@ pub const TAKEOVER_TIMEOUT: Duration = multiply_delta(0.8);
 /// After this long without a message from the proposer, a node complains and bypasses the link.
 pub const SILENCE_TIMEOUT: Duration = multiply_delta(1.5);
 /// A node complains after this long without a new certificate.
-pub const PROGRESS_TIMEOUT: Duration = multiply_delta(6.0);
+pub const PROGRESS_TIMEOUT: Duration = multiply_delta(5.0);
 /// The same for a term's first certificate, which may need a nack and a fetch.
 pub const FIRST_PROGRESS_TIMEOUT: Duration = multiply_delta(9.0);
 /// A node complains about a batch of its own lane that is undecided this long after a quorum reported

@@ -151,6 +151,11 @@ impl Dissemination {
             }
             (context.outbox).multicast(recipients, Message::Certificate(certificate.to_wire()));
         }
+        // Otherwise they would wait for the next direct proposal.
+        if (self.proposer.as_ref()).is_some_and(|proposer| proposer.aggregators.are_unproven()) {
+            let waiters = self.aggregation.get_waiters(height) & context.get_other_nodes();
+            (context.outbox).multicast(waiters, Message::Certificate(certificate.to_wire()));
+        }
         self.aggregation.remove_finished(context, height);
         if let Some(proposer) = &mut self.proposer {
             proposer.pacing.record_certificate(height);

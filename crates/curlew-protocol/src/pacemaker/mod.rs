@@ -245,7 +245,9 @@ impl Pacemaker {
             && links.get_voting_peers().len() + 1 >= context.cluster.get_quorum()
         {
             Some("the proposer has a slow disk or is catching up")
-        } else if has_expired(Some(heard_at), SILENCE_TIMEOUT) {
+        } else if has_expired(Some(heard_at), SILENCE_TIMEOUT)
+            && !self.takeover.was_descheduled(context.now)
+        {
             Some(SILENCE_COMPLAINT)
         } else if (self.progress_at.is_none()
             || context.now >= self.restarted_at.max(heard_at) + SILENCE_TIMEOUT)

@@ -45,6 +45,10 @@ impl Takeover {
         self.scheduled_at = now;
     }
 
+    pub fn was_descheduled(&self, now: Duration) -> bool {
+        now < self.scheduled_at + MARGIN
+    }
+
     pub fn record_certified_range(&mut self, range: u32) {
         self.certified_range = range;
     }

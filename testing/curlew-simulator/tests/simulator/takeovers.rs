@@ -119,6 +119,26 @@ fn keep_term_when_only_some_nodes_follow_standby() -> Result<()> {
 }
 
 #[test]
+fn blame_no_proposer_for_own_pause() -> Result<()> {
+    let (mut simulator, [_, standby, other]) = start_with_standby(0)?;
+    for node in [standby, other].repeat(5) {
+        let previous = get_counters(&simulator, node).takeover_count;
+        simulator.apply_fault(NodeSet::from_node(node), Fault::Pause)?;
+        simulator.run_for(SECOND / 5)?;
+        simulator.clear_faults(NodeSet::from_node(node))?;
+        for _ in 0..100 {
+            simulator.run_for(Duration::from_millis(1))?;
+            let status = simulator.get_status(node).context("the node is down")?;
+            assert_eq!(
+                (status.complaint, status.counters.takeover_count),
+                (None, previous)
+            );
+        }
+    }
+    Ok(())
+}
+
+#[test]
 fn follow_no_claim_while_proposer_is_heard() -> Result<()> {
     let (mut simulator, [proposer, standby, other]) = start_with_standby(3)?;
     simulator.mark_faulty(standby)?;

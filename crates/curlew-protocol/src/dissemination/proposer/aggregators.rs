@@ -102,6 +102,11 @@ impl Aggregators {
         self.batch_recipients
     }
 
+    /// Returns whether a region has several aggregators, as at the start of a term and after lost votes.
+    pub fn are_unproven(&self) -> bool {
+        (self.regions.iter()).any(|region| region.aggregators.len() > 1)
+    }
+
     /// Returns whether `node`, which lacks proposals or batches, is or becomes a batch recipient.
     ///
     /// One honest fallback aggregator serves the whole region, and more would worsen a delay that comes from

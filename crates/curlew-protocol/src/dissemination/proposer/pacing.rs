@@ -44,7 +44,7 @@ impl Pacing {
             proposed_at: None,
             congested_until: Duration::ZERO,
             request_deadline: None,
-            batching_delay: min_tick,
+            batching_delay: Duration::ZERO,
             uncertified: VecDeque::new(),
         }
     }

@@ -51,6 +51,8 @@ The [manual](../README.md#manual) describes the present, and the status says wha
 | [441](441-placement-and-nodes-that-cannot-propose.md) | Placement and nodes that cannot propose | In use |
 | [1000](1000-lanes.md) | Lanes: data without the proposer | In use |
 | [1023](1023-a-flood-of-valid-requests.md) | A flood of valid requests | In use |
+| [1220](1220-a-standby-proposer.md) | A standby proposer | In use |
+| [1221](1221-shorter-elections.md) | Shorter elections, and what a heal waits for | In use |
 
 ## Overload and admission
 

@@ -134,8 +134,8 @@ impl Selector {
         self.preferences.len() == 1 && self.drained_next_hops.is_empty()
     }
 
-    /// Whether a prefix can have [`Role::Unavailable`].
-    fn has_unavailable(&self) -> bool {
+    /// Whether an origin or a next hop is stale or drained, so that a prefix can leave the longest match.
+    pub fn has_unavailable(&self) -> bool {
         !self.unavailable_origins.is_empty() || !self.drained_next_hops.is_empty()
     }
 

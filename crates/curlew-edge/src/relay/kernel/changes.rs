@@ -5,7 +5,7 @@ use curlew_types::{Change, SelectedTable};
 use foldhash::HashMap;
 
 /// Returns the prefixes whose candidates may differ between the tables, one list for each write.
-/// `changes` lead from `previous` to `table`, and save their comparison.
+/// `changes` lead from `previous` to `table` within one epoch, and save their comparison.
 pub(super) fn list_writes(
     table: &SelectedTable,
     previous: &SelectedTable,
@@ -14,11 +14,11 @@ pub(super) fn list_writes(
     // All updates of one request share these.
     let get_write_id = |entry: &Entry| (entry.version, entry.operator_id);
     let mut writes = HashMap::<_, Vec<Prefix>>::default();
-    // With origins, a record can also change whether other prefixes take part in longest matches.
-    let has_origins = [table, previous]
+    // A record can then also change whether other prefixes take part in longest matches.
+    let has_unavailable = [table, previous]
         .iter()
-        .any(|table| table.get_table().has_origin_records());
-    if let Some(changes) = changes.filter(|_| !has_origins) {
+        .any(|table| table.get_selector().has_unavailable());
+    if let Some(changes) = changes.filter(|_| !has_unavailable) {
         let records = changes.iter().flat_map(Change::iter_records);
         for (prefix, _, entry) in records.filter_map(|record| record.into_entry()) {
             (writes.entry(Some(get_write_id(&entry))).or_default()).push(prefix);

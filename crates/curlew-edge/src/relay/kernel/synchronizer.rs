@@ -268,7 +268,7 @@ impl Synchronizer {
         }
     }
 
-    /// Returns the changes up to the current view, unless a transfer has replaced the table since `base`.
+    /// Returns the changes up to the current view, unless a transfer or a new epoch lies after `base`.
     fn list_changes(&self, base: Height) -> Option<Vec<Change>> {
         let history = self.state.kernel_history.lock();
         let (mut changes, mut last_height) = (Vec::new(), base);
@@ -278,7 +278,7 @@ impl Synchronizer {
                 changes.push(change.clone());
             }
         }
-        (last_height == self.height).then_some(changes)
+        (last_height == self.height && base.epoch == self.height.epoch).then_some(changes)
     }
 
     fn request_sweep(&mut self, route_count: usize, tokens: impl IntoIterator<Item = ViewToken>) {

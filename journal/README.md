@@ -234,7 +234,8 @@ The [manual](../README.md#manual) describes the present, and the status says wha
 | [396](396-weights-and-backups-in-the-kernel.md) | Weights and backups in the kernel | In use |
 | [442](442-failed-gateways.md) | Gateways that answer no neighbor request | In use |
 | [443](443-sharing-the-kernel.md) | Sharing the kernel with daemons and policy rules | In use |
-| [1103](1103-kernel-audits.md) | The kernel table: audits, the backlog and drains | In use |
+| [1103](1103-kernel-audits.md) | The kernel table: audits, the backlog and drains | Partly replaced by [1302](1302-kernel-routes-from-deltas.md) |
+| [1302](1302-kernel-routes-from-deltas.md) | Kernel routes from deltas | In use |
 
 ## Operation
 

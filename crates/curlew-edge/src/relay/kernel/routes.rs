@@ -26,7 +26,7 @@ const MAX_INLINE_ROUTE_COUNT: usize = 512;
 type Failures = Vec<(u32, io::Error)>;
 
 pub(super) struct Routes {
-    /// To and from the second thread. It lasts, so the kernel's nexthop objects stay in one core's cache.
+    /// To and from the second thread.
     datagrams: mpsc::Sender<Vec<u8>>,
     results: mpsc::Receiver<io::Result<Failures>>,
     netlink: Arc<Netlink>,

@@ -11,9 +11,9 @@ use super::denial::Failures;
 use super::timeouts::{HEDGE_TIMEOUT, PROMISED_LATENCY, SUBMIT_TIMEOUT};
 use crate::transfer_monitor::compute_max_transfer_delay;
 
-/// Requests up to this much older than the newest go before a backlog.
+/// Requests up to this much older than the newest are exempt from a new backlog.
 const RECENT_AGE: Duration = PROMISED_LATENCY.checked_div(2).unwrap();
-/// A queue has a backlog if its oldest request is this much older than the newest.
+/// A backlog forms, or grows, when the oldest request outside it is this much older than the newest.
 const BACKLOG_AGE: Duration = SUBMIT_TIMEOUT
     .checked_sub(HEDGE_TIMEOUT.saturating_mul(2))
     .unwrap();
@@ -65,6 +65,8 @@ struct Queue {
     keys: BTreeSet<(u64, Tag)>,
     /// The highest version of the recently submitted requests, also if it is sent, and its time.
     newest: Option<(u64, Instant)>,
+    /// Lower versions are a backlog. It stays fixed, so a request that waits briefly does not join them.
+    recent_version: u64,
 }
 
 impl Queue {
@@ -146,21 +148,23 @@ impl PendingRequests {
     /// Returns the oldest queued request of `operator`, which gives the shortest tail latency. But a
     /// backlog, or a request that can no longer commit in time, waits for the recent requests. Also
     /// returns whether the request belongs to a backlog.
-    pub fn get_next_queued(&self, operator: Author, now: Instant) -> Option<(Tag, bool)> {
-        let queue = self.queues.get(&operator)?;
+    pub fn get_next_queued(&mut self, operator: Author, now: Instant) -> Option<(Tag, bool)> {
+        let queue = self.queues.get_mut(&operator)?;
         let newest_version = (queue.keys.last()?.0).max(queue.get_newest_version(now).unwrap_or(0));
         let [min_version, recent_version] = [BACKLOG_AGE, RECENT_AGE]
             .map(|age| newest_version.saturating_sub(age.as_micros() as u64));
-        let has_backlog = queue.keys.first()?.0 < min_version;
+        let oldest = queue.keys.range((queue.recent_version, 0)..).next();
+        if recent_version < queue.recent_version || oldest.is_some_and(|key| key.0 < min_version) {
+            queue.recent_version = recent_version;
+        }
         let find_oldest = |min_version| {
             (queue.keys.range((min_version, 0)..).next())
                 .filter(|(_, tag)| now + 2 * HEDGE_TIMEOUT < self.requests[tag].deadline)
         };
-        let &(version, tag) = find_oldest(0)
-            .filter(|_| !has_backlog)
+        let &(version, tag) = find_oldest(queue.recent_version)
             .or_else(|| find_oldest(recent_version))
             .or(queue.keys.last())?;
-        Some((tag, has_backlog && version < recent_version))
+        Some((tag, version < queue.recent_version))
     }
 
     pub fn has_queued(&self) -> bool {
@@ -180,25 +184,43 @@ mod tests {
 
     use super::*;
 
+    fn insert_request(requests: &mut PendingRequests, tag: Tag, version: u64, now: Instant) {
+        let generated = generate_cluster(&Spec::new(4), &mut rand::rng()).unwrap();
+        let update = Update {
+            prefix: "192.0.2.0/24".parse().unwrap(),
+            version,
+            route: None,
+        };
+        let request = sign_request(&generated.cluster, &generated.operator_keys[0], &[update]);
+        requests.insert(tag, request.unwrap(), now + 2 * PROMISED_LATENCY, now);
+    }
+
+    fn get_next(requests: &mut PendingRequests, now: Instant) -> (Tag, bool) {
+        requests.get_next_queued(Author::Operator(0), now).unwrap()
+    }
+
+    #[test]
+    fn keep_waiting_request_ahead_of_backlog_until_it_forms_another() {
+        let (mut requests, now) = (PendingRequests::default(), Instant::now());
+        insert_request(&mut requests, 0, 1, now);
+        for (tag, version, expected_tag) in
+            [(1, 5_000_000, 1), (2, 7_000_000, 1), (3, 7_600_000, 2)]
+        {
+            insert_request(&mut requests, tag, version, now);
+            assert_eq!(get_next(&mut requests, now), (expected_tag, false));
+        }
+        (2..4).for_each(|tag| requests.dequeue(tag));
+        assert_eq!(get_next(&mut requests, now), (1, true));
+    }
+
     #[test]
     fn count_older_requests_as_backlog_for_one_second_after_newer_one() {
-        let generated = generate_cluster(&Spec::new(4), &mut rand::rng()).unwrap();
         let (mut requests, start) = (PendingRequests::default(), Instant::now());
-        for (tag, version) in [(0, 1), (1, 60_000_000)] {
-            let update = Update {
-                prefix: "192.0.2.0/24".parse().unwrap(),
-                version,
-                route: None,
-            };
-            let request = sign_request(&generated.cluster, &generated.operator_keys[0], &[update]);
-            requests.insert(tag, request.unwrap(), start + 2 * PROMISED_LATENCY, start);
-        }
-        let get_next = |requests: &PendingRequests, now| {
-            requests.get_next_queued(Author::Operator(0), now).unwrap()
-        };
-        assert_eq!(get_next(&requests, start), (1, false));
+        insert_request(&mut requests, 0, 1, start);
+        insert_request(&mut requests, 1, 60_000_000, start);
+        assert_eq!(get_next(&mut requests, start), (1, false));
         requests.dequeue(1);
-        assert_eq!(get_next(&requests, start), (0, true));
-        assert_eq!(get_next(&requests, start + RECENT_AGE), (0, false));
+        assert_eq!(get_next(&mut requests, start), (0, true));
+        assert_eq!(get_next(&mut requests, start + RECENT_AGE), (0, false));
     }
 }

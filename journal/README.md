@@ -83,6 +83,7 @@ The [manual](../README.md#manual) describes the present, and the status says wha
 | [186](186-ipv6-lookups.md) | IPv6 lookups, and the cost of a call | In use |
 | [191](191-batched-node-hashes.md) | Hashing trie nodes in batches | Partly replaced by [212](212-two-optimizations-removed.md) |
 | [1080](1080-origins.md) | Origins, leases and drains | In use |
+| [1321](1321-what-origins-left-open.md) | What origins left open | In use |
 
 ## Cryptography and credentials
 
@@ -156,6 +157,7 @@ The [manual](../README.md#manual) describes the present, and the status says wha
 | [1120](1120-the-receipt-delay-counts-from-the-heal.md) | The receipt delay counts from the heal | In use |
 | [1123](1123-connections-that-outlive-an-epoch.md) | Connections that outlive an epoch | In use |
 | [1124](1124-a-lagging-tombstone-collection.md) | A lagging tombstone collection | In use |
+| [1320](1320-a-drain-before-the-seal.md) | A drain before the seal | In use |
 
 ## Clients
 

@@ -28,7 +28,7 @@ The coordinator may sign the file only once a quorum holds the starting table. O
 | End the epoch with a certified record | Clients trust the administrators' signature on the starting root, so every reader would change |
 | **Let the proposals in flight commit, then seal** | The starting table is then a certified view that the nodes have synced. Their replies prove that. |
 
-The drain changes no safety rule, since the seal only arrives later. It also empties the replies, which held about 4,000 requests each at Peak. A faulty proposer or one pending request brings back the store round, after 4 Δ at most.
+The drain changes no safety rule, since the seal only arrives later. It also empties the replies, which held the requests of every uncertified proposal. A faulty proposer or one pending request brings back the store round, after 4 Δ at most.
 The model has the new step, and finds a stuck epoch if a reply with pending requests counts.
 
 **A wrong first version** let every node try its decided table at the entry. A test of a forced recovery then lost its scenario, since its survivor no longer lacked the starting table.
@@ -42,20 +42,20 @@ The simulator now runs the coordinator's decisions, with the delays of its calls
 | --- | --- |
 | The drain and the early vote | 1,672 |
 | The request rates carried over, which size the windows | 1,550 |
-| **A simulator error fixed:** a node took its wait for the file as a lack of processor time, and chose lanes | 1,152 |
+| **A simulator error fixed:** a node took its wait for the file as a lack of processor time, and chose lanes. With the next row. | 1,152 |
 | An admission minimum that follows the node's own rate, on three seeds. Not kept. | 4 to 24 less |
 | | |
 | The same, after the standby proposer had arrived | 1,696 |
 | Aggregators also in regions without an echo yet | 1,266 |
-| That, with doubled forward and intake windows | 1,350 |
-| That, and each connection counts as a link at once | 1,052 |
+| Those aggregators, and doubled forward and intake windows | 1,350 |
+| Those aggregators, and each connection counts as a link at once | 1,052 |
 | **Connections as links, and the backlog in lanes during the election** | **906** |
 
 The trace showed the cause. A proposer starts with links to a bare quorum, so the farthest regions had no aggregator for its first proposals, and fetched them 300 ms later.
 The last row makes the rule for aggregators unnecessary. On new seeds it gave 886 and 938 ms, and 1,030 and 1,040 ms with three replaced nodes. With 120 nodes it gave 1,114 ms.
 
-**Not measured alone.** The first term keeps the previous term's candidates. All epochs share the signature cache. A member gets about 3 kB in place of the file's 130 kB, which at 120 nodes
-spares the coordinator's link 15 MB in the pause, and a connection its slow start.
+**Not measured alone.** The first term keeps the previous term's candidates. All epochs share the signature cache. A member gets only the root, the nonces and the signatures, since it holds the plan.
+The whole file has 238 kB as TOML with 1,000 operators, and went to each member twice in the pause.
 
 ## What remains
 

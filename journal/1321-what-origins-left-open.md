@@ -19,7 +19,7 @@ The archive is read again only if the current table has a drain of the selected 
 
 **`GetEntries`** could ask for 10,000 prefixes of 1,024 origins each. It now stops counting at 100,000 candidates, and names the number of prefixes that fit.
 
-**One failover of seven took 5 s.** It has not recurred in the 12 below. A relay syncs each view before it uses it, so one sync of 5 s would look exactly like that, and that machine was compiling on the same disk.
+**One failover of seven took 5 s.** It has not recurred in the 12 below. A relay syncs each view before it uses it, so one sync of 5 s would look exactly like that, and other work shared that disk.
 That is an inference: the run recorded nothing at the relay.
 
 ## Two sites

@@ -64,3 +64,9 @@ The whole file has 238 kB as TOML with 1,000 operators, and went to each member 
 - **The pause's floor** is about 0.85 s: the last certificate, the reply, the file, the term votes, a request's way to the proposer, and the first certificate, each across the network. Term votes in the seal replies would save about 0.1 s.
 - **A collection rebuilds the whole table** on every node at the plan, and on every relay at the first view. On 32 shared cores at Peak, the plan's check took 4.8 s, and p99 passed 2 s before the seal.
   The trie counts routes and entries per subtree, so a removal could copy only the paths to tombstones. It would give up the compaction of memory that a large collection needs, so both forms would stay.
+
+## 20 million prefixes
+
+Four nodes with the default `max_entry_count` took an import of 20 million routes, in 1.1 GB each, on a machine with a load average of 100 to 500. Then 500,000 were withdrawn and collected, beside a loop of `route add`.
+None of its 198 commands failed. The slowest took 2.2 s, and the next 1.1 s. The seal took 234 ms, but the plan's check 20.5 s.
+A node that was 3 s slower than the quorum would then have missed the plan, so the others now get as long again as the quorum took.

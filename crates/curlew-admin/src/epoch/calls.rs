@@ -80,7 +80,8 @@ pub fn build_quorum_error(
 }
 
 /// Runs one of `calls` for each node of `file`, and returns the results by node index. Once a quorum
-/// has succeeded, the other calls get `grace_period` more.
+/// has succeeded, the other calls get `grace_period` more, or as long again if that is longer: the
+/// check of a plan with a collection takes many seconds for a large table.
 pub async fn collect_quorum<T>(
     step: &str,
     file: &ClusterFile,
@@ -109,7 +110,7 @@ pub async fn collect_quorum<T>(
                 }
                 Err(error) => drop(failures.insert(index, describe_failure(&error))),
             },
-            () = sleep_until(quorum_at + grace_period), if success_count >= quorum => break,
+            () = sleep_until(quorum_at + grace_period.max(quorum_at - started_at)), if success_count >= quorum => break,
         }
     }
     let failures: Vec<_> = (file.nodes.iter().enumerate())

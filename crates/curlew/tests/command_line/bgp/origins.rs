@@ -86,6 +86,50 @@ fn fail_over_from_dead_site_and_reconcile_on_return() {
 
 #[test]
 #[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+fn keep_prefix_in_every_view_when_one_of_two_sites_withdraws_it() {
+    if !enter_namespace() {
+        return;
+    }
+    let cluster = start_network_with("--origins 2");
+    let routers = [(1, "10.0.0.51"), (2, "10.0.0.52")].map(|(index, next_hop)| {
+        start_router(&cluster, index, &build_routes(&[(PREFIX, next_hop, 0)]))
+    });
+    let _gateways =
+        [1, 2].map(|index| start_gateway(&cluster, index, &format!("--origin origin-{index}")));
+    wait_for_next_hops(&cluster, PREFIX, "10.0.0.51,10.0.0.52");
+    let mut command = cluster.build_command("route watch --json");
+    let watch = super::network::LoggedProcess::start(&mut command, cluster.get_path("watch.log"));
+    watch.wait_for_log("watching", 1);
+
+    routers[0].announce_routes(&build_routes(&[]));
+    watch.wait_for_log("\"next_hops\":[\"10.0.0.52\"]", 1);
+    assert!(!cluster.read_file("watch.log").contains("\"next_hops\":[]"));
+}
+
+/// Two daemons with equal routes stand for the two sessions of one router.
+#[test]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+fn withdraw_route_of_killed_gateway_through_second_gateway_of_its_origin() {
+    if !enter_namespace() {
+        return;
+    }
+    let cluster = start_network_with("--origins 1");
+    let routes = build_routes(&[(PREFIX, "10.0.0.51", 0)]);
+    let routers = [1, 2].map(|index| start_router(&cluster, index, &routes));
+    let writer = start_gateway(&cluster, 1, "--origin origin-1");
+    wait_for_next_hops(&cluster, PREFIX, "10.0.0.51");
+    let second = start_gateway(&cluster, 2, "--origin origin-1");
+    second.wait_for_metric("received_routes", 1);
+
+    drop(writer);
+    for router in &routers {
+        router.announce_routes(&build_routes(&[]));
+    }
+    wait_for_next_hops(&cluster, PREFIX, "");
+}
+
+#[test]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
 fn move_imported_routes_from_default_to_origin_without_gap() {
     if !enter_namespace() {
         return;

@@ -54,6 +54,9 @@ The simulator now runs the coordinator's decisions, with the delays of its calls
 The trace showed the cause. A proposer starts with links to a bare quorum, so the farthest regions had no aggregator for its first proposals, and fetched them 300 ms later.
 The last row makes the rule for aggregators unnecessary. On new seeds it gave 886 and 938 ms, and 1,030 and 1,040 ms with three replaced nodes. With 120 nodes it gave 1,114 ms.
 
+With the other changes up to `0cb5ed8f`, seeds 21 to 23 gave 854, 868 and 876 ms over 10 s. With five faulty nodes, one seed each, the worst region's p99 in the 4 s from the change
+was 1,712 ms for `silent`, 1,684 for `withhold`, and 2,576 for `mixed`. That last one misses 2 s, as the 5 s after the attack's start do without a change. No request failed.
+
 **Not measured alone.** The first term keeps the previous term's candidates. All epochs share the signature cache. A member gets only the root, the nonces and the signatures, since it holds the plan.
 The whole file has 238 kB as TOML with 1,000 operators, and went to each member twice in the pause.
 

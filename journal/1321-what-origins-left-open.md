@@ -36,3 +36,6 @@ That is an inference: the run recorded nothing at the relay.
 | The cut heals | 2 | The heal | 3,430, 6,441 |
 
 After the first of each command, the kernel forwarded all 500,000 prefixes to the expected site. No drain lost a datagram, no gateway wrote a route after its first import, and the kernel deleted none.
+
+A run of `0cb5ed8f` with two trials kept every limit too, with drains of up to 862 ms at a load average above 250. After its second heal, traffic returned within 470 ms, so no hold-down applied.
+I did not find out why. The cut ended just after the expiry, so the gateway may have renewed before it saw that.

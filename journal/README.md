@@ -13,6 +13,7 @@ The [manual](../README.md#manual) describes the present, and the status says wha
 | [220](220-platform-assumptions.md) | Assumptions about files, transports, netlink and MRT | Review |
 | [230](230-design-review.md) | Review of the design | Review |
 | [390](390-crates-by-job.md) | Crates by job, and files of the release as a fixture | In use |
+| [1282](1282-the-size-of-the-product.md) | The size of the product: a miss | Measurement |
 
 ## Safety and restarts
 

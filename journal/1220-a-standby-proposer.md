@@ -21,7 +21,7 @@ No rule of sections 1 to 4, 7 or 10 names a proposer, and the model's adversary 
 
 | Window ms at Peak | Before | After |
 | --- | --- | --- |
-| 120 simulated nodes, seed 1, where 330 is healthy | 912 | 388 |
+| 120 simulated nodes, killed proposer, seed 1, where 328 is healthy | 912 | 362 |
 | 16 processes, 300,000 prefixes, three seeds alternately, steal under 1.7% | 984; 927; 1,028 | 489; 453; 474 |
 | 120 nodes on separate machines, paused proposer, no subscribers | 885, with subscribers | 357, as without a fault |
 

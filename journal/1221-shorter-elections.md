@@ -16,7 +16,7 @@ The shorter timeout needs three guards. Keep-alives come every 50 ms. A node sig
 And a node that was itself descheduled first reads its messages. A term's first message keeps 250 ms, since the proposer may enter the term last.
 
 On 16 processes at Peak, with 300,000 prefixes and under 1.6% steal, three alternating runs of `kill-region` had windows of 1,031, 995 and 965 ms at `93254451`, and 691, 693 and 713 ms afterward.
-What remains is 150 ms, and five one-way delays to the first certificate.
+At 120 simulated nodes, the window fell from 956 to 786 ms. What remains is 150 ms, and five one-way delays to the first certificate.
 
 ## Faulty successors
 
@@ -40,13 +40,16 @@ The proposer now returns certificates to the waiting voters while a region has s
 
 | Case | Measured | Cause |
 | --- | --- | --- |
-| Two `split_batches` successors at Peak, 16 nodes of 2 cores | 4,644 ms | The honest term starts after 1.4 s. The nodes then decide 30,000 to 36,000 requests/s, and new requests overtake those that were refused as `overloaded` meanwhile. |
-| All nodes restart at Peak | 4,614 ms | The term starts after 0.5 s. The median request of those 0.5 s takes 1.5 s, but a tenth over 4 s: they wait in their clients, with the backlog of the outage. |
-| A partition heals at Peak | 2,012 ms | The same backlog, with connections that are still open |
+| Two `split_batches` successors at Peak, 16 nodes of 2 cores | 4,644 ms | The honest term starts after 1.5 s, and needs 0.7 s for the backlog and a round of nacks. Admitted requests take 2.3 s. The others wait in their clients, since the admission windows are full. |
+| All nodes restart at Peak | 4,614 ms | The term starts after 0.5 s, and admitted requests take at most 0.9 s. But clients need 1 s to come back, and two nodes must admit the busy region's backlog: its p90 is 3.9 s, and the other regions' 1.4 to 1.8 s. |
+| A partition heals at Peak | 2,012 ms | Only the requests of the first 0.25 s exceed 2 s. Their path was not traced. |
 | All nodes restart, and one stays down | 2.34 s | The cold start's 2 s, which only a report of every peer skips |
 | A quorum needs a node that missed an epoch's plan | 2.16 s | The same 2 s |
 | A quorum needs a long catch-up | 5.56 s | 1.3 MB over links of 2 Mbit/s |
 | Three `withhold` proposers in a row, 10 nodes | 2,206 ms | 0.95 s for the first, and 0.5 s for each further one |
 | A faulty proposer after 400 s of failed terms | 103 s | The current term's timeout is a fixed fraction of the outage. A faulty proposer looks like an honest one on a slow link, so a limit on Δ would leave some links without progress. |
 
-**A wrong guess.** A failed region was to be a candidate as soon as its node said that it voted. A disk whose syncs take 0 to 2.5 s had a run of fast ones, and got the role 200 ms later. Now the region needs a voter for 10 s.
+**Wrong guesses.** In the first two rows, the order of the backlog looked like the cause. But lanes that refuse nothing for 2 s gave 3,720 ms instead of 3,760. After the restart, clients that prefer the requests
+of 1.8 s instead of 1 s gave 4,524 instead of 4,182, and clients without a limit on their backlog's share 4,210 instead of 4,002. Those runs had no forward window.
+
+A failed region was to be a candidate as soon as its node said that it voted. A disk whose syncs take 0 to 2.5 s had a run of fast ones, and got the role 200 ms later. Now the region needs a voter for 10 s.

@@ -20,3 +20,6 @@ Each row has 100 runs of that case, and 4 to 6 of the case with 30 connections. 
 We first chose the fifth row, and 60 runs of all path tests then showed that it only moved the failure to the other test. The test is unchanged.
 
 The last row also copes better with random loss. Of 508 KB/s offered, 10%, 15% and 20% loss leave 505, 219 and 102 KB/s, instead of 462, 173 and 76 (medians of five runs).
+
+Four real nodes behind nftables policers of 2 Mbit/s lose as much as before during an import. On a loaded machine, 13 runs lost 23 to 36% of their bytes (median 29%), and eight runs of the old code 25 to 36% (27%).
+So that check's limit of a third has no margin there, with either code.

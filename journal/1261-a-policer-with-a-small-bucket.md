@@ -17,7 +17,7 @@ Each row has 100 runs of that case, and 4 to 6 of the case with 30 connections. 
 | 4 | 12 | 3% | 1.25 | 78; 82% | 22% | 25; 27% |
 | **3** | **12** | **3%** | **1.3** | **78; 81%** | **21%** | **22; 24%** |
 
-We first chose the fifth row, and 60 runs of all path tests then showed that it only moved the failure to the other test. The test is unchanged.
+We first chose the fifth row, and 60 runs of all path tests then showed that it only moved the failure to the other test. The test is unchanged, and with the last row both passed 1,000 runs of 1,000.
 
 The last row also copes better with random loss. Of 508 KB/s offered, 10%, 15% and 20% loss leave 505, 219 and 102 KB/s, instead of 462, 173 and 76 (medians of five runs).
 

@@ -6,7 +6,7 @@ use curlew_scheduling::TokenBucket;
 use parking_lot::{Condvar, Mutex};
 
 /// A busy thread polls its connections this often, and the requests of one poll form one batch.
-const MAX_POLLS_PER_SECOND: usize = 250;
+const MAX_POLLS_PER_SECOND: usize = 125;
 const MAX_POLL_BURST_COUNT: usize = 16;
 
 struct State {

@@ -17,6 +17,8 @@ Three rules drove load there, and kept it there:
 A wait of 5 Δ at the proposer gave `overload` only 21,600 receipts/s and 22,975 failed updates: it verified forwards that their ingress was about to put into its lane. 0.75 Δ gave 31,800/s, but two term changes.
 The slow nodes had the same result with all three.
 
+A node's late timer sets the forward timeout to its maximum, but not beside a busy operator: `collude` on 8 nodes of 0.8 cores then changed the term six times instead of once.
+
 **A cost.** `voters-collude` on 10 nodes at 2,000 requests/s went from 1,294 to 3,270 ms for the clients of the faulty nodes, while five regions stayed under 500 ms. Those nodes used to refuse nearly everything,
 and now commit some requests and lose the others. A faulty node could always do that, and the client leaves it too slowly.
 

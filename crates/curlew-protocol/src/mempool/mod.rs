@@ -177,7 +177,10 @@ impl Mempool {
     /// Records that this node lacks processor time, so that it cannot judge the proposer closely.
     pub fn record_late_poll(&mut self, now: Duration) {
         self.writer.record_delay(now);
-        self.forwarder.record_late_poll(now);
+        // A flood that causes the lack must not also delay the lanes' timers.
+        if !self.throttle.has_busy_source(now) {
+            self.forwarder.record_late_poll(now);
+        }
     }
 
     /// `obstacle` says why this node cannot get any request decided.

@@ -51,9 +51,10 @@ Single runs of 16 nodes at Peak with `--steal-percent 38`, before the change abo
 
 ## Open
 
-- **`collude` with the proposer** had 7.5 s at Peak on 16 nodes of two cores. The first honest term must verify every node's different pending batch, the attackers' nacks and the first second of their lanes, about 20,000 requests,
+- **`collude` with the proposer** had 7.5 s at Peak on 16 nodes of two cores before this change. An early form of it had 9.6 s, and 359 failed updates. The first honest term must verify every node's different pending batch, the attackers' nacks and the first second of their lanes, about 20,000 requests,
   while every honest vote is needed. The slowest node then paces the cluster, and the term ends without a certificate. At 120 nodes the pending batches alone are 48,000 requests.
-- **100 colluding operators** are not busy, and give 3.8 s. A threshold that follows the number of active operators would make honest ones busy, whose nodes then get only an equal share.
-- **One busy operator** at twice the peak raises the others' window to 1.8 s, since its ingress nodes' lanes and forwards wait.
+- **100 colluding operators** are not busy, and gave 3.8 s. A threshold that follows the number of active operators would make honest ones busy, whose nodes then get only an equal share.
+- **One busy operator** at twice the peak raises the others' window to 2.1 s, since its ingress nodes' lanes and forwards wait.
 - **A selective proposer whose accomplices ignore their clients** gives 3.5 s.
+- **`half-cores`** on 16 nodes of 0.8 cores gave 6,600 receipts/s with that early form, and admitted requests timed out. `slow-links` gave them a p99 of 2.1 s.
 - **Reports are quadratic:** one active lane makes every node report to all nodes.

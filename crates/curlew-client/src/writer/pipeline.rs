@@ -13,18 +13,15 @@ use super::write::Write;
 use super::{QueueLock, Writer};
 use crate::{Error, Result};
 
-/// Most updates per request. Larger ones cost the nodes less per update, but suit only a link that has
-/// let the window grow. So the limit is `BATCH_SIZE_STEP` per request of the window, within this range.
-const BATCH_SIZE_RANGE: [usize; 2] = [2_000, 5_000];
-const BATCH_SIZE_STEP: usize = 250;
+/// Most updates per request.
+const MAX_BATCH_SIZE: usize = 2_000;
 /// A request uses at most one tenth of the operator's updates per second, so it fits the rate limit.
 const MIN_BATCHES_PER_SECOND: usize = 10;
 /// Requests in flight: at least while receipts arrive, at the start, and at most.
 const MIN_WINDOW_SIZE: usize = 2;
 const INITIAL_WINDOW_SIZE: usize = 8;
-const MAX_WINDOW_SIZE: usize = 64;
+const MAX_WINDOW_SIZE: usize = 128;
 /// The window shrinks while receipts take longer, since other operators wait in the same queues.
-/// Below half of it, the window triples per round trip.
 const TARGET_LATENCY: Duration = Duration::from_millis(600);
 /// Pause after a refusal. It doubles with each consecutive refusal, up to `MAX_BACKOFF`.
 const MIN_BACKOFF: Duration = Duration::from_millis(50);
@@ -42,7 +39,7 @@ struct Window {
 impl Window {
     fn handle_receipt(&mut self, latency: Duration) {
         let size = if latency < TARGET_LATENCY {
-            self.size + 1 + usize::from(latency < TARGET_LATENCY / 2)
+            self.size + 1
         } else {
             self.size - 1
         };
@@ -108,9 +105,7 @@ impl<T: Send + 'static> Pipeline<T> {
         let rate_limit = (self.writer.get_client().get_cluster())
             .get_operator(self.writer.get_key().get_operator_id())
             .map_or(0, |operator| operator.max_updates_per_second as usize);
-        let [min_size, max_size] = BATCH_SIZE_RANGE;
-        let window_limit = (self.window.size * BATCH_SIZE_STEP).clamp(min_size, max_size);
-        (rate_limit / MIN_BATCHES_PER_SECOND).clamp(1, window_limit)
+        (rate_limit / MIN_BATCHES_PER_SECOND).clamp(1, MAX_BATCH_SIZE)
     }
 
     pub fn has_capacity(&self) -> bool {

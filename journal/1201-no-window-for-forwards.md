@@ -49,12 +49,27 @@ Single runs of 16 nodes at Peak with `--steal-percent 38`, before the change abo
 | Only 10 Δ for proposed batches | `two-proposers-collude` 2,490 ms instead of 1,978 |
 | Twelve such simplifications at once | 136 of 138 tests passed, but `voters-collude` on 8 nodes collapsed with eight term changes. So the tests do not justify deleting a rule; the loads must run too. |
 
+## The loads with the final rules
+
+`5860cfd0`, simulated on 16 nodes at Peak with `--steal-percent 38`, seed 1. Nodes have two cores, and 1.6 before `half-cores`.
+
+| Row | Window ms | Admitted p99 ms | Receipts/s | Failed updates | Term changes |
+| --- | --- | --- | --- | --- | --- |
+| `bulk`, 1 million updates at 181,000/s | 586 | 458 | 19,988 | 0 | 0 |
+| `bulk-narrow`, at 177,000/s | 790 | 492 | 19,312 | 0 | 0 |
+| `slow-links` | 4,384 | 2,461 | 16,238 | 0 | 2 |
+| `half-cores` | 9,100 | Over 3 s | 3,232 | 0 | 2 |
+| `overload` | 8,780 | 2,867 | 29,448 | 25 | 2 |
+| `collude` | 8,574 | 2,274 | 14,052 | 245 | 2 |
+
+The last four miss the required 2 s. Earlier runs, with an older client and no standby, had 7,012 receipts/s in `half-cores`, 34,623 in `overload`, and 7,496 ms without a failure in `collude`.
+So the change helps a cluster near its capacity, and not one far beyond it.
+
 ## Open
 
-- **`collude` with the proposer** had 7.5 s at Peak on 16 nodes of two cores before this change. An early form of it had 9.6 s, and 359 failed updates. The first honest term must verify every node's different pending batch, the attackers' nacks and the first second of their lanes, about 20,000 requests,
+- **`collude` with the proposer.** The first honest term must verify every node's different pending batch, the attackers' nacks and the first second of their lanes, about 20,000 requests,
   while every honest vote is needed. The slowest node then paces the cluster, and the term ends without a certificate. At 120 nodes the pending batches alone are 48,000 requests.
 - **100 colluding operators** are not busy, and gave 3.8 s. A threshold that follows the number of active operators would make honest ones busy, whose nodes then get only an equal share.
 - **One busy operator** at twice the peak raises the others' window to 2.1 s, since its ingress nodes' lanes and forwards wait.
 - **A selective proposer whose accomplices ignore their clients** gives 3.5 s.
-- **`half-cores`** on 16 nodes of 0.8 cores gave 6,600 receipts/s with that early form, and admitted requests timed out. `slow-links` gave them a p99 of 2.1 s.
 - **Reports are quadratic:** one active lane makes every node report to all nodes.

@@ -1,6 +1,6 @@
-# Peak on one machine is slower with lanes (open)
+# Peak on one machine was slower with lanes
 
-**Problem.** With 16 nodes at Peak on one machine, the p99 has about doubled since 0.4.0. At full size it has not (entry 1160).
+**Problem.** With 16 nodes at Peak on one machine, the p99 had about doubled since 0.4.0.
 
 `curlew-harness matrix healthy` on 32 AMD EPYC vCPUs without AVX-512, 22% idle, at 0.1 to 0.8% steal. Three alternating runs on new seeds. None had a failed update or a violation.
 The new build has the product code of `7e0a462`.
@@ -46,4 +46,39 @@ On a machine with IFMA and 30% steal, single runs with 300,000 prefixes gave 1,2
 
 An idle machine with IFMA, which halves a node's largest cost, has not been measured.
 
-**Next.** This machine has so little spare time that any added work becomes latency. So first remove work: copies of late requests, the ingress's small batches, and the messages of a lane. Then repeat this experiment, three runs each.
+## Counting instead of guessing
+
+`e9e4274` counts why each request takes a lane. Three rounds on the same kind of machine, with the clients of 0.4.0 unless stated. Each cell is p50; p99 in ms, and the steal.
+
+| Nodes | Round 1 | Round 2 | Round 3 |
+| --- | --- | --- | --- |
+| 0.4.0 | 269; 351 (0.1%) | 274; 347 (0.2%) | 286; 385 (0.6%) |
+| Lanes | 344; 817 (3.1%) | 293; 417 (0.1%) | 718; 2,206 (9.3%) |
+| Timeout 600 ms longer, window 8 times | 306; 500 (0.7%) | 310; 884 (5.8%) | 315; 463 (0.3%) |
+| The same with new clients | 326; 752 (4.0%) | 304; 595 (0.6%) | 304; 522 (0.3%) |
+| The same with old clients, and a tick of 20 ms that nothing lengthens | 290; 418 (0.2%) | 335; 563 (0.8%) | 366; 582 (0.9%) |
+
+**The forward window sent three to five times as many requests into lanes as the timeout:** 21,746 against 7,312, 2,661 against 821, and 122,831 against 26,616. But without any lane the p99 was still about 500 ms.
+
+`da3a857` times the steps, and reads how long threads wait for a core. With a tick of 26 ms, one run had a p99 of 305 to 332 ms from its third second on, like 0.4.0. With 15 ms, two runs had 554 and 601 ms over the whole trace.
+
+**Wrong guess: that a machine with 23% idle time has spare time.** Its `verify` threads ran on 9 cores, and 7 to 24 more of them waited for one. The idle time is spread evenly over the cores, and stays at 20 to 25% under any overload.
+There is no quota: 64 busy loops leave nothing idle. But 200 threads that compute for 0.4 ms and sleep for 1.6 ms leave 9% idle, although they ask for 40 cores. So the kernel's scheduler
+loses some of it, and this machine is full at Peak. The harness now reports the threads that wait for a core.
+
+## The forward window
+
+Simulated, 16 nodes at Peak on uneven hosts (`--steal-percent 38`), one seed, `c0ceba3`. Each row adds to the one above.
+
+| Rule | p99 ms | Requests in lanes per second |
+| --- | --- | --- |
+| As before | 478 | 575 |
+| The minimum window holds a region's share of the whole peak | 478 | 591 |
+| The timeout follows the longest recent delay, not the mean | 448 | 192 |
+| The minimum vanishes only once a quarter of the recent requests have taken the lane | 430 | 85 |
+| For comparison, no lanes at all | 432 | 0 |
+
+With these rules, the clients of entry 1240 and the signatures of entry 1260 (`6cd873a`), the p99 was 324 and 371 ms, against 371, 370 and 430 for 0.4.0, all under 0.6% steal. In the third round the host took 42% of the new build's time,
+and 24,936 updates failed. At full size these rules were not enough, and the window was deleted (entry 1165).
+
+A forward interval of a quarter, at 120 simulated nodes, made the p99 18 ms worse for no cause that we found. Halving it together with the tick gained 8 ms, for 0.11 cores per node. Neither was adopted.

@@ -271,7 +271,8 @@ The [manual](../README.md#manual) describes the present, and the status says wha
 | [1062](1062-the-ingress-without-a-batch-timer.md) | The ingress without a batch timer | In use |
 | [1260](1260-processor-time-of-a-node.md) | A node's processor time | In use |
 | [1160](1160-where-the-time-goes.md) | Where the time goes at full size | Measurement |
-| [1164](1164-peak-on-one-machine-with-lanes.md) | Peak on one machine is slower with lanes (open) | Measurement |
+| [1164](1164-peak-on-one-machine-with-lanes.md) | Peak on one machine was slower with lanes | Measurement |
+| [1165](1165-failover-and-load-at-full-size.md) | Failover and load at full size | Measurement |
 
 ## Simulator, testnet and replay
 

@@ -82,3 +82,5 @@ With these rules, the clients of entry 1240 and the signatures of entry 1260 (`6
 and 24,936 updates failed. At full size these rules were not enough, and the window was deleted (entry 1165).
 
 A forward interval of a quarter, at 120 simulated nodes, made the p99 18 ms worse for no cause that we found. Halving it together with the tick gained 8 ms, for 0.11 cores per node. Neither was adopted.
+
+Sending batches of 32 KiB ahead instead of 16 saves 0.6 cores (entry 1260). With it, three simulator tests of attacks failed, among them `keep_latency_promise_under_each_attack`, so it was not adopted (`24e53f6`).

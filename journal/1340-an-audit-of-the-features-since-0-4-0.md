@@ -28,6 +28,9 @@ In one run that checked 6,942 matches, and skipped 443 of 3,697 reads. A wrong s
 | A node behind a one-way cut answers `overloaded` to an operator over its limit | It lasted 3.2 and 3.8 s on 32 real nodes. The node still receives certificates, so it cannot know sooner. Holding each such refusal until a heartbeat is acknowledged would cost the cheap refusal. It is a known issue. |
 | An overloaded node answers `overloaded` in the first 600 ms of a cut | The same issue. The large requests exposed it, and `unavailable` now accepts that status for those 600 ms. |
 
+After these fixes, the four schedules passed at `0cb5ed8f` with 2.25 million updates, and with the forward window removed with 1.0 million. Two schedules also passed on 16 nodes.
+One run asserted P5, with Byzantine nodes among 16, on a machine that other jobs kept busy. It missed in 2 of 18 periods: 5 of 100 writes took over 2 s under `withhold`, and 38 of 182 under `flood`.
+
 ## Wrong guesses
 
 - Writes stalled for 46 s under `drop_batches`. The schedule had exceeded f: nodes that had forked their lanes were reinstalled with their keys, and a lane stays closed for the epoch. `fork_lanes` now comes last.

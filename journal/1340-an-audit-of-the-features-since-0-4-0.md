@@ -23,7 +23,7 @@ In one run that checked 6,942 matches, and skipped 443 of 3,697 reads. A wrong s
 | --- | --- |
 | With `--node`, a command selected among origins for that node's region. One of 267 lookups showed it. Reading the code showed the same for a client whose region an epoch has removed. | Fixed: the connector keeps the configured region by name. |
 | `change-epoch` sealed the nodes before it checked a plan's collection and origin ids, and the key recorded the invalid file. Writes stayed stopped, and no rerun helped. | Fixed. A plan of the audit had lacked `lagging_collection_epoch`. |
-| `--wait-for-relays` confirmed a write beside a paused relay whose region was cut off. Its witnesses had restarted, and got a report only every 5 minutes. | Fixed for a restart of all nodes: each new subscription reports to the witnesses. A restart of the witnesses alone is a known issue. Keeping their connections open would add 670 to each node at 40,000 relays. |
+| `--wait-for-relays` confirmed a write beside a paused relay whose region was cut off. Its witnesses had restarted, and got a report only every 5 minutes. | Fixed for a restart of all nodes: each new subscription reports to the witnesses. For a restart of the witnesses alone, nodes now store their reports. Keeping their connections open instead would add 670 to each node at 40,000 relays. |
 | A restarted relay left a lookup unanswered, and logged nothing | It listened before it opened its store: with each sync delayed by 2 s, a lookup took 7.9 s. It now binds a port when it serves it. |
 | A node behind a one-way cut answers `overloaded` to an operator over its limit | It lasted 3.2 and 3.8 s on 32 real nodes. The node still receives certificates, so it cannot know sooner. Holding each such refusal until a heartbeat is acknowledged would cost the cheap refusal. It is a known issue. |
 | An overloaded node answers `overloaded` in the first 600 ms of a cut | The same issue. The large requests exposed it, and `unavailable` now accepts that status for those 600 ms. |

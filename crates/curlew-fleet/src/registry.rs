@@ -238,16 +238,26 @@ impl RelayRegistry {
         self.records.values().map(|record| &record.report)
     }
 
+    fn build_current_report(&self, record: &Record, now: Instant) -> RelayReport {
+        let silent_ms = self.get_time_ms(now) - record.reported_at_ms;
+        RelayReport {
+            silent_ms: silent_ms.clamp(0, RETENTION.as_millis() as i64 * 2) as u64,
+            ..record.report.clone()
+        }
+    }
+
     /// Lists the reports that have arrived after `sequence`.
     pub fn list_reports(&self, sequence: u64, now: Instant) -> Vec<RelayReport> {
-        let now_ms = self.get_time_ms(now);
-        let records = self.records.range(sequence.saturating_add(1)..);
-        records
-            .map(|(_, record)| RelayReport {
-                silent_ms: (now_ms - record.reported_at_ms)
-                    .clamp(0, RETENTION.as_millis() as i64 * 2) as u64,
-                ..record.report.clone()
-            })
+        (self.records.range(sequence.saturating_add(1)..))
+            .map(|(_, record)| self.build_current_report(record, now))
+            .collect()
+    }
+
+    /// Lists the reports that must outlast a restart, each with its owner.
+    pub fn list_lasting_reports(&self, now: Instant) -> Vec<(u128, RelayReport)> {
+        (self.records.values())
+            .filter(|record| record.retention != Retention::Final)
+            .map(|record| (record.owner, self.build_current_report(record, now)))
             .collect()
     }
 

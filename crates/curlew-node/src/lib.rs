@@ -23,6 +23,7 @@ mod pending_replies;
 mod phases;
 mod previous_view;
 mod readiness;
+mod relay_file;
 pub mod sealed_table;
 mod shared;
 mod signed_height;

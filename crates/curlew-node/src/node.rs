@@ -16,6 +16,7 @@ use crate::error::build_storage_error;
 use crate::handover::Handover;
 use crate::mesh::address::bind_peer_socket;
 use crate::metrics::Metrics;
+use crate::relay_file::persist_relay_reports;
 use crate::standby::Standby;
 use crate::storage::{FileDisk, Storage, StorageOptions};
 use crate::threads::{build_runtime, exit_with_failure, install_panic_hook};
@@ -124,6 +125,7 @@ pub fn run_node_with(config: NodeConfig, hooks: Hooks) -> Result<(), Error> {
     let mut membership = Membership::load(&config.key_file, &cluster)?;
     // The log needs its epoch's file even if `cluster_file` is replaced with a later one.
     save_cluster_files(&cluster, directory)?;
+    persist_relay_reports(directory, host.publisher.get_relay_registry().clone())?;
     announce_addresses(&config);
 
     let enter_epoch = |handover: Handover, storage: &mut Storage, cluster: &Cluster, node| {

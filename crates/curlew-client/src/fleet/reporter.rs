@@ -28,7 +28,7 @@ const MAX_CALL_REPORT_COUNT: usize = 192;
 const WITNESS_COUNT: usize = 2;
 /// Most nodes that one round asks to be witnesses.
 const MAX_WITNESS_ATTEMPT_COUNT: usize = 4;
-/// Witnesses get the reports again at this interval, since a restart empties a node's registry.
+/// Witnesses get the reports again at this interval, since reports expire and a node can lose its disk.
 const WITNESS_INTERVAL: Duration = Duration::from_secs(300);
 /// Pause before a round that follows a new relay, and, doubling, after a round that lacks a witness.
 const WITNESS_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), WITNESS_INTERVAL);

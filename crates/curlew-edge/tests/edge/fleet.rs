@@ -1,10 +1,9 @@
 //! Delivery reports while servers fail.
 
 use curlew_client::fleet::FleetCollector;
-use curlew_edge::Relay;
 use curlew_table::Delta;
 use futures::FutureExt;
-use tempfile::{TempDir, tempdir};
+use tempfile::tempdir;
 
 use crate::fixture::{Fixture, Server};
 use crate::support::*;
@@ -47,41 +46,18 @@ async fn keep_relay_listed_after_loss_of_its_region() {
     );
 }
 
-/// Restarts the nodes from `first_node` on, once a relay of node 0 has its two witnesses.
-async fn restart_nodes_beside_relay(
-    fixture: &mut Fixture,
-    directory: &TempDir,
-    first_node: usize,
-) -> (Relay, Vec<Server>) {
-    let mut servers =
-        Vec::from_iter((0..4).map(|node| fixture.start_server(node, build_options())));
-    fixture.publish_view(&Vec::from_iter(&servers), generate_routes(1, 0..10));
-    let relay = fixture.start_relay(directory).await;
-    wait_until(async || servers.iter().map(count_reports).sum::<usize>() >= 3).await;
-    servers.truncate(first_node);
-    servers.extend((first_node..4).map(|node| fixture.start_server(node, build_options())));
-    fixture.publish_view(&Vec::from_iter(&servers), Delta::default());
-    (relay, servers)
-}
-
 #[tokio::test(flavor = "multi_thread")]
 async fn report_to_witnesses_again_after_restart_of_all_nodes() {
     let (mut fixture, directory) = (Fixture::new(), tempdir().unwrap());
-    let (_relay, servers) = restart_nodes_beside_relay(&mut fixture, &directory, 0).await;
+    let mut servers =
+        Vec::from_iter((0..4).map(|node| fixture.start_server(node, build_options())));
+    fixture.publish_view(&Vec::from_iter(&servers), generate_routes(1, 0..10));
+    let _relay = fixture.start_relay(&directory).await;
     wait_until(async || servers.iter().map(count_reports).sum::<usize>() >= 3).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "E8 is violated")]
-async fn keep_relay_listed_after_restart_of_its_witnesses() {
-    let (mut fixture, directory) = (Fixture::new(), tempdir().unwrap());
-    let (relay, mut servers) = restart_nodes_beside_relay(&mut fixture, &directory, 1).await;
-    relay.stop().await;
-    servers.remove(0);
-    let collector = FleetCollector::start(&fixture.connector).unwrap();
-    wait_until(async || collector.get_fleet().has_quorum).await;
-    let fleet = collector.list_relays().await.unwrap();
-    assert_eq!(fleet.reports.len(), 1, "E8 is violated");
+    servers.clear();
+    servers.extend((0..4).map(|node| fixture.start_server(node, build_options())));
+    fixture.publish_view(&Vec::from_iter(&servers), Delta::default());
+    wait_until(async || servers.iter().map(count_reports).sum::<usize>() >= 3).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

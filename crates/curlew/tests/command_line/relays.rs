@@ -124,3 +124,38 @@ fn confirm_delivery_through_tree_and_name_stopped_relay() {
         assert_eq!(cluster.run_json(arguments, 2)["error"], "invalid_input");
     }
 }
+
+#[test]
+fn keep_relay_listed_after_restart_of_its_witnesses() {
+    let cluster = TestCluster::start("--nodes 4");
+    let add = "route add 192.0.2.0/24 --next-hop 10.0.0.1 --wait-for-relays";
+    let (relay, _) = start_relay(&cluster, "silent", "");
+    let upstream = wait_until("the relay is listed", || {
+        let listing = cluster.retry_json("relays");
+        let upstream = listing["relays"][0]["upstream"].as_str()?;
+        upstream.strip_prefix("node ")?.parse::<u16>().ok()
+    });
+    let others = Vec::from_iter((0..4).filter(|node| *node != upstream));
+    let has_file = |node: &&u16| {
+        cluster
+            .get_path(&format!("net/nodes/{node}/data/relays"))
+            .exists()
+    };
+    wait_until("both witnesses have stored the report", || {
+        (others.iter().filter(has_file).count() >= 2).then_some(())
+    });
+    drop(relay);
+    for node in others {
+        cluster.run_testnet(&format!("kill {node}"));
+        cluster.run_testnet(&format!("restart {node}"));
+    }
+    cluster.run_testnet(&format!("kill {upstream}"));
+
+    let (_relay, _) = start_relay(&cluster, "running", "");
+    cluster.retry_json(&format!("{add}=50"));
+    wait_until("both relays are listed", || {
+        let names = list_names(&cluster.retry_json("relays")["relays"]);
+        (names == json!(["running", "silent"])).then_some(())
+    });
+    cluster.run_json(&format!("{add} --relay-timeout-ms 2000"), 10);
+}

@@ -16,3 +16,6 @@ Clippy has its own target directory, since it would otherwise wait for the build
 
 **Wrong guess:** that priorities protect the replays. With the host taking a fifth of the time, two of five full runs each failed one replay of 16 nodes, the second with fewer tests beside it.
 They now run after all other jobs, with their limits unchanged.
+
+The audit grew to four loaded clusters at once. Beside the other real clusters, the package's builds and a further compilation, one of them had no quorum for seconds at a time, and confirmed no delivery in 120 s.
+The Python tests now start after those two jobs, with their limits unchanged.

@@ -73,3 +73,5 @@ So the change helps a cluster near its capacity, and not one far beyond it.
 - **One busy operator** at twice the peak raises the others' window to 2.1 s, since its ingress nodes' lanes and forwards wait.
 - **A selective proposer whose accomplices ignore their clients** gives 3.5 s.
 - **Reports are quadratic:** one active lane makes every node report to all nodes.
+
+The losing variants are in `9378aa3`.

@@ -100,3 +100,5 @@ or 533,000 updates per second. That matches the 45,000 measured at full size. Th
 | Interleaved SHA-256 | Hashing is a quarter of a join. Commonware's kernels take only messages of 64 or 72 bytes, or AVX-512. |
 
 **Wrong guess:** that requests were verified twice. A node verified 19,131 signatures for 20,000 requests per second.
+
+The switches of these experiments are in `413f784`. `000f8e0` deletes the cache of verified requests, which saves 0.2 cores over 16 nodes, but tips simulator tests that are near their limits.

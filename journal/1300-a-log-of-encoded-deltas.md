@@ -48,3 +48,6 @@ The pacer now reads how long its threads wait in a run queue for each second tha
 | Run-queue wait | 0.12, 0.13 | 9.5 to 9.8 | 217 to 221; 399 to 424 ms |
 
 On a saturated node, relays thus get a view 150 ms later, and the commits get the processor time. A lower priority instead would also starve the reads that commands make before they write.
+
+**Wrong guess:** that the run-queue wait is small on an idle machine. On 32 idle cores, three alternating runs with 334 subscribers gave a p50 of 69 to 74 ms and 0.14 to 0.19 cores, against 12.7 to 16.4 ms and 0.49 to 0.56 cores before this entry.
+The interval implies that the threads waited as long as they ran. Probably a send over loopback wakes its receiver on the same core, which preempts the low-priority sender. With 1,000 subscribers of large routes the p99 stayed at 163 to 183 ms.

@@ -27,3 +27,17 @@ Linux is busy for 76% of the load, but takes 8 µs per route against 4.8 in the 
 
 - Updates to prefixes that the first sweep has yet to reach are no longer written twice.
 - **Wrong guess:** that the groups were cold because each batch started a new sending thread. One lasting thread took 21.7 and 23.5 s, against 21.5 and 24.0. It stays, since it is less code.
+
+## On an idle machine
+
+Three runs of `518fd07b` on 32 EPYC cores, two with under 0.1% steal and one with 2%. The kernel's rows had 8 of the cores, and are compared with [1103](1103-kernel-audits.md), not with alternating runs.
+
+| | Before | After |
+| --- | --- | --- |
+| One route behind a rewrite | 2.4 to 7.4 s | 108 to 132 ms |
+| View to kernel, p99; the kernel thread's cores | 16.5 to 18.2 ms; 0.37 to 0.43 | 8.3 to 9.9 ms; 0.23 to 0.30 |
+| First load, of the bare loop's rate | 28 to 39% | 47, 60 and 75%: a miss |
+| A relay's cores at 100 views/s, alternating | 0.290 to 0.346 | 0.291 to 0.316 |
+| The same at 30 views/s | 0.132 to 0.148 | 0.129 to 0.137 |
+
+So the follower's gain is within the noise when its caches are not contended.

@@ -13,7 +13,7 @@ use tonic::Status;
 
 use super::bulk_threads::{BulkThreads, run_blocking};
 use super::delta_log::{DeltaLog, IDLE_TIMEOUT, NextDelta};
-use super::pacer::{Pacer, ThreadStatistics};
+use super::pacer::{Pacer, ThreadStatistics, WakeDelays};
 use super::shared_delta::SharedDelta;
 use super::snapshots::Snapshots;
 use super::transfers::Transfers;
@@ -40,6 +40,7 @@ pub(super) struct ServedView {
 /// A view that subscribers are sent. At most one is released per update interval.
 #[derive(Clone)]
 pub(super) struct Release {
+    pub released_at: Instant,
     pub height: Height,
     pub certificate: Bytes,
 }
@@ -50,6 +51,7 @@ pub(super) struct Feed {
     pub snapshots: Snapshots,
     pub subscribers: Arc<Budget>,
     pub publisher: ViewPublisher,
+    pub wake_delays: WakeDelays,
     threads: Arc<ThreadStatistics>,
     /// The view of subscriptions and transfers, and that of reads, which may be lower.
     newest: watch::Sender<Option<ServedView>>,
@@ -79,6 +81,7 @@ impl Feed {
             snapshots: Snapshots::default(),
             subscribers: Arc::new(subscribers.with_gauge(&metrics.subscribers)),
             publisher: publisher.clone(),
+            wake_delays: WakeDelays::default(),
             threads,
             newest: watch::Sender::new(None),
             readable: watch::Sender::new(None),
@@ -153,6 +156,7 @@ impl Feed {
                 let release = view.flatten().map(|ServedView { view, certificate }| {
                     deltas.add_step(view.get_height(), certificate.clone(), now.into_std());
                     Release {
+                        released_at: now,
                         height: view.get_height(),
                         certificate,
                     }
@@ -172,7 +176,12 @@ impl Feed {
     /// it is asked for every view, except those that a later one would replace within the pause.
     async fn pause_releases(&self, pacer: &mut Pacer) {
         let (subscriber_count, now) = (self.metrics.subscribers.get() as u32, Instant::now());
-        let pause = pacer.record_release(subscriber_count, || self.threads.take_times(), now);
+        let pause = pacer.record_release(
+            subscriber_count,
+            self.wake_delays.take_mean(),
+            || self.threads.take_times(),
+            now,
+        );
         if pause > ADOPTION_DURATION {
             self.publisher.request_every_view(false);
             sleep_until(now + pause - ADOPTION_DURATION).await;

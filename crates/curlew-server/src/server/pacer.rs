@@ -3,6 +3,7 @@
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -13,6 +14,9 @@ const MIN_INTERVAL_PER_SUBSCRIBER: Duration = Duration::from_micros(40);
 /// The interval grows by this factor times the square of the contention, up to the limit.
 const CONTENTION_FACTOR: f64 = 8.0;
 const MAX_SLOWDOWN: f64 = 25.0;
+/// Threads also wait on an idle machine, for the receivers that they wake. So the interval grows to
+/// at most this many times the mean subscriber's wait for a release.
+const INTERVAL_PER_MEAN_WAKE_DELAY: u32 = 6;
 const SAMPLING_INTERVAL: Duration = Duration::from_millis(100);
 /// Releases that may follow each other at once after a quiet period.
 const BURST_RELEASE_COUNT: u32 = 2;
@@ -54,6 +58,26 @@ fn read_times(file: &File) -> Option<SchedulerTimes> {
     Some([fields.next()?.parse().ok()?, fields.next()?.parse().ok()?])
 }
 
+/// The times from a release until the subscribers that waited for it ran.
+#[derive(Default)]
+pub(super) struct WakeDelays {
+    total_us: AtomicU64,
+    count: AtomicU64,
+}
+
+impl WakeDelays {
+    pub fn record_delay(&self, delay: Duration) {
+        (self.total_us).fetch_add(delay.as_micros() as u64, Ordering::Relaxed);
+        self.count.fetch_add(1, Ordering::Relaxed);
+    }
+
+    pub fn take_mean(&self) -> Duration {
+        let [total_us, count] =
+            [&self.total_us, &self.count].map(|sum| sum.swap(0, Ordering::Relaxed));
+        Duration::from_micros(total_us / count.max(1))
+    }
+}
+
 /// A token bucket of releases.
 pub(super) struct Pacer {
     max_interval: Duration,
@@ -61,6 +85,8 @@ pub(super) struct Pacer {
     sample_at: Instant,
     /// Moving sums.
     times: SchedulerTimes,
+    /// A moving average.
+    wake_delay: Duration,
 }
 
 impl Pacer {
@@ -70,13 +96,15 @@ impl Pacer {
             full_at: now,
             sample_at: now,
             times: [0; 2],
+            wake_delay: Duration::ZERO,
         }
     }
 
-    /// Returns the pause before the next release.
+    /// Returns the pause before the next release. `wake_delay` is the mean of the previous one.
     pub fn record_release(
         &mut self,
         subscriber_count: u32,
+        wake_delay: Duration,
         take_times: impl FnOnce() -> SchedulerTimes,
         now: Instant,
     ) -> Duration {
@@ -88,8 +116,10 @@ impl Pacer {
         let [run_ns, wait_ns] = self.times;
         let contention = wait_ns as f64 / run_ns.max(1) as f64;
         let slowdown = (1.0 + CONTENTION_FACTOR * contention.powi(2)).min(MAX_SLOWDOWN);
-        let interval = (MIN_INTERVAL_PER_SUBSCRIBER * subscriber_count)
-            .mul_f64(slowdown)
+        self.wake_delay = (self.wake_delay * 7 + wake_delay.min(self.max_interval)) / 8;
+        let min_interval = MIN_INTERVAL_PER_SUBSCRIBER * subscriber_count;
+        let interval = (self.wake_delay * INTERVAL_PER_MEAN_WAKE_DELAY)
+            .clamp(min_interval, min_interval.mul_f64(slowdown))
             .min(self.max_interval);
         self.full_at = self.full_at.max(now) + interval;
         let pause = (self.full_at - now).saturating_sub(interval * (BURST_RELEASE_COUNT - 1));
@@ -102,12 +132,17 @@ mod tests {
     use super::*;
 
     /// Returns the releases in the tenth second, with a new view every 10 ms.
-    fn count_releases((subscriber_count, wait_percent): (u32, u64)) -> usize {
+    fn count_releases((subscriber_count, wait_percent, wake_delay_ms): (u32, u64, u64)) -> usize {
         let start = Instant::now();
         let mut pacer = Pacer::new(Duration::from_millis(250), start);
         let find_next = |time: &Instant| {
             let take_times = || [100_000, 1000 * wait_percent];
-            let pause = pacer.record_release(subscriber_count, take_times, *time);
+            let pause = pacer.record_release(
+                subscriber_count,
+                Duration::from_millis(wake_delay_ms),
+                take_times,
+                *time,
+            );
             Some(*time + pause.max(Duration::from_millis(10)))
         };
         std::iter::successors(Some(start), find_next)
@@ -118,15 +153,16 @@ mod tests {
 
     #[test]
     fn release_every_view_until_subscribers_cost_too_much() {
-        let cases = [(1, 0), (250, 0), (500, 0), (2500, 0)];
+        let cases = [(1, 0, 0), (250, 100, 1), (500, 0, 50), (2500, 0, 0)];
         assert_eq!(cases.map(count_releases), [100, 100, 50, 10]);
     }
 
     #[test]
     fn release_less_often_while_many_subscribers_wait_for_processor() {
         // The intervals are 1, 50, 90 and 250 ms.
-        let cases = [(1, 900), (50, 900), (250, 100), (400, 300)];
-        assert_eq!(cases.map(count_releases), [100, 20, 12, 4]);
+        let cases = [(1, 900), (50, 900), (250, 100), (400, 300)]
+            .map(|(count, percent)| (count, percent, 100));
+        assert_eq!(cases.map(count_releases), [100, 20, 11, 4]);
     }
 
     #[test]

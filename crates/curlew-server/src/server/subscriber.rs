@@ -7,6 +7,7 @@ use curlew_rpc::proto::{SubscribeRequest, ViewUpdate};
 use curlew_types::Height;
 use futures::{Stream, stream};
 use tokio::sync::watch;
+use tokio::time::Instant;
 use tonic::Status;
 
 use super::feed::{Feed, Release};
@@ -86,13 +87,18 @@ impl Subscriber {
         let is_newer = |release: &Option<Release>| {
             release.as_ref().map(|release| release.height) > self.height
         };
+        let waiting_since = Instant::now();
         let release = self
             .releases
             .wait_for(is_newer)
             .await
             .ok()
             .and_then(|release| release.clone());
-        release.ok_or_else(|| Status::unavailable("the server is stopping"))
+        let release = release.ok_or_else(|| Status::unavailable("the server is stopping"))?;
+        if release.released_at > waiting_since {
+            (self.feed.wake_delays).record_delay(release.released_at.elapsed());
+        }
+        Ok(release)
     }
 
     fn start_transfer(&mut self, release: Release) -> Result<ViewUpdate, Status> {

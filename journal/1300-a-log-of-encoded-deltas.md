@@ -51,3 +51,5 @@ On a saturated node, relays thus get a view 150 ms later, and the commits get th
 
 **Wrong guess:** that the run-queue wait is small on an idle machine. On 32 idle cores, three alternating runs with 334 subscribers gave a p50 of 69 to 74 ms and 0.14 to 0.19 cores, against 12.7 to 16.4 ms and 0.49 to 0.56 cores before this entry.
 The interval implies that the threads waited as long as they ran. Probably a send over loopback wakes its receiver on the same core, which preempts the low-priority sender. With 1,000 subscribers of large routes the p99 stayed at 163 to 183 ms.
+
+The interval is now also at most six times the mean time from a release until a waiting subscriber runs. In single runs on a shared machine, that gave a p50 of 31 ms at a load average of 20, and still 0.11 cores on saturated cores.

@@ -18,6 +18,9 @@ const MAX_WINDOW: usize = 792_000;
 /// change of proposer, from throttling the load.
 const MIN_CLUSTER_WINDOW: f64 = 396_000.0;
 
+/// From about this cost on, a request is too large for a forward. A lane takes twice as long, so its decision counts twice.
+const LANE_COST: usize = 1_000;
+
 /// What the protocol tells the admission control.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Load {
@@ -118,10 +121,11 @@ impl Admission {
     /// Releases the permit of a request that was decided at `now`.
     pub fn complete(&mut self, permit: AdmissionPermit, now: Duration) {
         self.peak_cost = self.peak_cost.max(self.undecided_cost);
-        self.decided_cost += permit.cost;
+        let counted_cost = permit.cost * if permit.cost < LANE_COST { 1 } else { 2 };
+        self.decided_cost += counted_cost;
         match self.decisions.back_mut() {
-            Some((time, cost)) if *time >= now => *cost += permit.cost,
-            _ => self.decisions.push_back((now, permit.cost)),
+            Some((time, cost)) if *time >= now => *cost += counted_cost,
+            _ => self.decisions.push_back((now, counted_cost)),
         }
         self.cancel(permit);
     }
@@ -247,6 +251,15 @@ mod tests {
                 "node_count {node_count}"
             );
         }
+    }
+
+    #[test]
+    fn grow_for_large_requests_that_exceed_target_latency_without_queue() {
+        let mut model = Model::new(120, 2_000_000, 850);
+        let loads = [(10_010, UNLIMITED)];
+        model.run_loads(&loads, 3);
+        // Each of the seven streams of a rewrite at 200,000 updates/s carries three requests per second.
+        assert!(model.run_loads(&loads, 2)[0] >= 3);
     }
 
     #[test]

@@ -41,8 +41,10 @@ pub(super) struct Forwarder {
     /// The small requests of this term, and those of them that have taken the lane.
     small: RecentSum,
     bypassed: RecentSum,
-    /// Gives a new proposer time to reopen the windows, and more after each repeated change.
+    /// If a change of proposer has not ended the bypass, the next one gets ever more time.
     term_hold: HoldTimer,
+    /// The entry into the term, or the last time without a quorum.
+    restarted_at: Duration,
     term_entered_at: Duration,
     next_restart_at: Duration,
 }
@@ -61,6 +63,7 @@ impl Forwarder {
             small: RecentSum::new(HOLD_INTERVAL),
             bypassed: RecentSum::new(HOLD_INTERVAL),
             term_hold: HoldTimer::default(),
+            restarted_at: Duration::ZERO,
             term_entered_at: Duration::ZERO,
             next_restart_at: Duration::ZERO,
         }
@@ -155,6 +158,7 @@ impl Forwarder {
         tracker: &RequestTracker<()>,
         tip_table: &Table,
         min_delay: Duration,
+        is_delayed: bool,
     ) -> Vec<Request> {
         let (mut late, now) = (Vec::new(), context.now);
         let margin = context.scale_timeout(REPAIR_TIMEOUT);
@@ -170,7 +174,10 @@ impl Forwarder {
                 tracker.is_unproposed(request) && !request.is_dominated_by(tip_table)
             };
             if forward.batch.get_requests().iter().any(is_missing) {
-                self.delay = proposal_timeout;
+                // Otherwise a proposer could lengthen the timeout by ignoring forwards.
+                if is_delayed {
+                    self.delay = proposal_timeout;
+                }
                 late.push(forward);
             } else {
                 self.acknowledge_forward(forward, now);
@@ -204,7 +211,8 @@ impl Forwarder {
 
     /// Returns whether most small requests have recently needed the lane.
     pub fn is_mostly_bypassed(&self, now: Duration) -> bool {
-        !self.term_hold.is_active(now)
+        now >= self.restarted_at + HOLD_INTERVAL
+            && !self.term_hold.is_active(now)
             && 2 * self.bypassed.get_sum() > self.small.get_sum()
             && self.small.get_sum() >= MIN_SAMPLE_BYTES
     }
@@ -221,14 +229,17 @@ impl Forwarder {
     /// The backlog of an outage is no fault of the proposer.
     pub fn record_missing_quorum(&mut self, now: Duration) {
         self.window.forget_late_acknowledgment();
-        self.term_hold.restart(now);
+        self.restarted_at = now;
     }
 
     /// Returns the requests that the former proposer has not proposed.
     pub fn enter_term(&mut self, now: Duration) -> Vec<Request> {
+        if self.is_mostly_bypassed(now) {
+            self.term_hold.restart(now);
+        }
         (self.small, self.bypassed) =
             (RecentSum::new(HOLD_INTERVAL), RecentSum::new(HOLD_INTERVAL));
-        self.term_hold.restart(now);
+        (self.restarted_at, self.delay) = (now, Duration::ZERO);
         self.term_entered_at = now;
         self.take_unproposed()
     }

@@ -383,7 +383,9 @@ impl Mempool {
         if let Some(proposer) = context.get_proposer() {
             let delay = links.estimate_round_trip(proposer) + get_min_tick(&context.cluster);
             let (tracker, table) = (&self.ingress.tracker, chain.get_tip_table());
-            let late = (self.forwarder).take_late_requests(context, tracker, table, delay);
+            let is_delayed = self.writer.is_delayed(context);
+            let late =
+                (self.forwarder).take_late_requests(context, tracker, table, delay, is_delayed);
             self.writer.add_late_requests(late);
         }
         let expired = self.writer.take_expired_requests(context);
@@ -434,14 +436,12 @@ impl Mempool {
             self.writer
                 .add_late_requests(self.forwarder.take_unproposed());
         }
-        // Under overload, forwards would only add to what a term needs for its first certificate.
-        let may_forward =
-            !is_proposer_silent && (is_progressing || !self.writer.is_delayed(context));
+        // Forwards would add to what a term needs for its first certificate, and a lane outlasts the term.
         let requests = self.forwarder.forward_requests(
             context,
             &self.ingress.tracker,
             links.get_peers(),
-            may_forward,
+            is_progressing && !is_proposer_silent,
         );
         self.writer.add_requests(requests, context.now);
         self.writer.write_batches(

@@ -10,8 +10,8 @@ use bytes::Bytes;
 use crate::message_class::{Class, MESSAGE_OVERHEAD_BYTES};
 
 /// The ends enter an epoch at different times. The later one holds this much of the other's
-/// messages meanwhile, which covers heartbeats and an election.
-const MAX_EARLY_BYTES: usize = 64 << 10;
+/// messages meanwhile, which covers heartbeats, an election and the backlog in a busy node's lane.
+const MAX_EARLY_BYTES: usize = 512 << 10;
 /// A link whose peer has not entered the same epoch after this long is closed.
 const ENTRY_TIMEOUT: Duration = Duration::from_secs(1);
 

@@ -226,6 +226,12 @@ impl Links {
         uncongested
     }
 
+    /// Counts the link as up without an acknowledged heartbeat, for as long as one would.
+    pub fn mark_up(&mut self, peer: NodeIndex, now: Duration) {
+        self.links[usize::from(peer)].acknowledged_at = now;
+        self.peers.insert(peer);
+    }
+
     pub fn mark_down(&mut self, peer: NodeIndex) {
         self.peers.remove(peer);
     }

@@ -92,9 +92,12 @@ impl Forwarder {
         }
         self.next_forward_at = context.now + get_forward_interval(&context.cluster);
         self.queued.retain(|request| tracker.contains(request));
-        // Before an epoch's first term the links are still coming up, so a lane would need repairs.
+        // A lane spreads an epoch's backlog during its first election, but needs links to do so.
         let Some(proposer) = context.get_proposer() else {
-            return Vec::new();
+            return match peers.len() + 1 >= context.cluster.get_quorum() {
+                true => std::mem::take(&mut self.queued),
+                false => Vec::new(),
+            };
         };
         let mut requests = std::mem::take(&mut self.queued);
         // A client's hedge of a proposed request needs only the timer.

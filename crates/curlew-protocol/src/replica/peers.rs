@@ -130,6 +130,10 @@ impl Replica {
     }
 
     pub(super) fn handle_connection(&mut self, peer: NodeIndex) {
+        // The first proposals and lane batches must not skip the peers whose heartbeats take longest.
+        if self.safety.is_entering_epoch(self.context.now) {
+            self.links.mark_up(peer, self.context.now);
+        }
         self.send_heartbeats(NodeSet::from_node(peer), None);
         (self.mempool).handle_connection(&mut self.context, peer);
     }

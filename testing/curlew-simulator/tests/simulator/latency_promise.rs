@@ -88,6 +88,16 @@ fn keep_latency_promise_through_epoch_change() -> Result<()> {
 }
 
 #[test]
+fn keep_latency_promise_through_epoch_change_with_faulty_nodes() -> Result<()> {
+    for attack in ["silent", "withhold", "voters-mixed"] {
+        let report = simulate_load(&format!("{attack} {LOAD} --epoch-at-s 4 --duration-s 8"))?;
+        assert_eq!(report.total.failed_count, 0, "{attack}");
+        assert_promise(&report);
+    }
+    Ok(())
+}
+
+#[test]
 fn keep_connections_and_window_of_one_second_through_epoch_change() -> Result<()> {
     for seed in 1..=3 {
         let arguments = format!("epoch --rate 1000 --fault-at-s 3 --duration-s 10 --seed {seed}");

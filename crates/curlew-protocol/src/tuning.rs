@@ -116,7 +116,7 @@ const REPAIR_BYTES_PER_SECOND: usize = 8 << 20;
 /// Returns the shortest mean interval between proposals. Each costs every node a signature and an
 /// fsync, and the nodes of one host share its cores and disk (`journal/104-tick-per-host.md`).
 pub fn get_min_tick(cluster: &Cluster) -> Duration {
-    (MIN_TICK.max(TICK_PER_NODE * cluster.get_node_count() as u32))
+    (MIN_TICK.max(TICK_PER_NODE * cluster.get_node_count() as u32 * crate::knob!("XK", 100) as u32 / 100))
         .max(TICK_PER_HOST_NODE * count_host_nodes(cluster) as u32)
 }
 
@@ -133,7 +133,7 @@ pub fn get_batch_interval(cluster: &Cluster) -> Duration {
 
 /// Returns the interval between a node's reports to all nodes.
 pub fn get_report_interval(cluster: &Cluster) -> Duration {
-    REPAIR_TIMEOUT.max(get_forward_interval(cluster) * 4)
+    REPAIR_TIMEOUT.max(get_forward_interval(cluster) * crate::knob!("XR", 4) as u32)
 }
 
 /// Returns the largest number of nodes that share one IP address.

@@ -90,7 +90,7 @@ impl Forwarder {
         if self.get_deadline().is_none_or(|time| context.now < time) {
             return Vec::new();
         }
-        self.next_forward_at = context.now + get_forward_interval(&context.cluster);
+        self.next_forward_at = context.now + get_forward_interval(&context.cluster) * crate::knob!("XI", 100) as u32 / 100;
         self.queued.retain(|request| tracker.contains(request));
         // A lane spreads an epoch's backlog during its first election, but needs links to do so.
         let Some(proposer) = context.get_proposer() else {
@@ -123,6 +123,7 @@ impl Forwarder {
                 self.unproposed.push_back(Forward { batch, sent_at });
             }
             let forwarded_bytes = self.unproposed_bytes - previous_bytes;
+            crate::experiment::count("window", (small_bytes - forwarded_bytes) / 110);
             self.small.add_amount(small_bytes, context.now);
             (self.bypassed).add_amount(small_bytes - forwarded_bytes, context.now);
         }
@@ -166,7 +167,7 @@ impl Forwarder {
         let (mut late, now) = (Vec::new(), context.now);
         let margin = context.scale_timeout(REPAIR_TIMEOUT);
         let decision_timeout = context.scale_timeout(DECISION_TIMEOUT);
-        let proposal_timeout = self.delay.min(decision_timeout).max(min_delay) + margin;
+        let proposal_timeout = self.delay.min(decision_timeout).max(min_delay) + margin + Duration::from_millis(crate::knob!("XM", 0));
         let decision_timeout =
             decision_timeout.max(proposal_timeout + context.scale_timeout(LAG_TIMEOUT));
         while let Some(forward) =
@@ -196,6 +197,7 @@ impl Forwarder {
             .iter()
             .any(|forward| forward.sent_at >= self.term_entered_at);
         let requests = list_requests(late);
+ crate::experiment::count("late", requests.len());
         if is_current {
             let sizes = requests
                 .iter()

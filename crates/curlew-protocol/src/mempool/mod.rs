@@ -90,7 +90,7 @@ pub(crate) struct Mempool {
 fn compute_min_windows(cluster: &Cluster, receipt_bytes_per_second: usize) -> (usize, usize) {
     let rate = receipt_bytes_per_second.max(PEAK_BYTES_PER_SECOND / cluster.get_node_count());
     let region_rate = PEAK_BYTES_PER_SECOND * cluster.get_region_count() / cluster.get_node_count();
-    (rate.max(region_rate) / 2, rate)
+    (rate.max(region_rate) / 2 * crate::knob!("XW", 1) as usize, rate)
 }
 
 impl Mempool {

@@ -46,12 +46,13 @@ impl VerificationQueue {
                 self.0.pop_item_if(|(class, _)| classes.contains(&class))?;
             let (origin, timeout) = match key {
                 (Class::Nacked, peer) => (Origin::Nacked(peer), REQUEST_LIFETIME),
-                (Class::Forwarded, peer) => (Origin::Forwarded(peer), AGGREGATOR_TIMEOUT),
+                (Class::Forwarded, peer) => (Origin::Forwarded(peer), AGGREGATOR_TIMEOUT * crate::knob!("XD", 1) as u32),
             };
             if !context.has_expired(queued_at, timeout) {
                 self.0.charge_flow(key, body.get_byte_count() as u64);
                 return Some((origin, body));
             }
+            crate::experiment::count("dropped", body.get_byte_count() / 110);
         }
     }
 

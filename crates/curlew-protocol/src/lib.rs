@@ -15,6 +15,7 @@
 
 pub mod catch_up;
 mod context;
+pub mod experiment;
 mod dissemination;
 mod hold_timer;
 mod interface;

@@ -128,12 +128,12 @@ pub fn get_forward_interval(cluster: &Cluster) -> Duration {
 
 /// Returns the interval between the batches of a lane. Every node checks a signature for each.
 pub fn get_batch_interval(cluster: &Cluster) -> Duration {
-    POLL_INTERVAL.max(get_forward_interval(cluster) * 3 / 2)
+    POLL_INTERVAL.max(get_forward_interval(cluster) * crate::knob!("XB", 3) as u32 / 2)
 }
 
 /// Returns the interval between a node's reports to all nodes.
 pub fn get_report_interval(cluster: &Cluster) -> Duration {
-    REPAIR_TIMEOUT.max(get_forward_interval(cluster) * 4)
+    REPAIR_TIMEOUT.max(get_forward_interval(cluster) * crate::knob!("XR", 4) as u32)
 }
 
 /// Returns the largest number of nodes that share one IP address.

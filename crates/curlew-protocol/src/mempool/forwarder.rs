@@ -1,5 +1,8 @@
 //! Forwards small requests to the proposer. That is a shortcut with no obligation: whatever the
 //! proposer does not take in time goes into this node's lane.
+//!
+//! The admission window bounds the forwards. A window of their own would move a slow cluster's load into
+//! the lanes, which cost more, and keep it there.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -9,7 +12,7 @@ use curlew_types::{NodeSet, Request};
 
 use super::Batch;
 use super::tracker::RequestTracker;
-use super::window::{RecentSum, Window};
+use super::window::RecentSum;
 use crate::context::Context;
 use crate::hold_timer::HoldTimer;
 use crate::message::{BatchBody, Message};
@@ -30,11 +33,9 @@ pub(super) struct Forwarder {
     /// Admitted requests that wait for `next_forward_at`.
     queued: Vec<Request>,
     next_forward_at: Duration,
-    /// The forwards that the chain lacks, and their size.
+    /// The forwards that the chain lacks.
     unproposed: VecDeque<Forward>,
-    unproposed_bytes: usize,
     proposed: VecDeque<Forward>,
-    pub window: Window,
     /// The longest recent time from a forward to its proposal. It decays from `delay_updated_at` on.
     delay: Duration,
     delay_updated_at: Duration,
@@ -50,14 +51,12 @@ pub(super) struct Forwarder {
 }
 
 impl Forwarder {
-    pub fn new(min_window_bytes: usize) -> Self {
+    pub fn new() -> Self {
         Self {
             queued: Vec::new(),
             next_forward_at: Duration::ZERO,
             unproposed: VecDeque::new(),
-            unproposed_bytes: 0,
             proposed: VecDeque::new(),
-            window: Window::new(DECISION_TIMEOUT, min_window_bytes),
             delay: Duration::ZERO,
             delay_updated_at: Duration::ZERO,
             small: RecentSum::new(HOLD_INTERVAL),
@@ -78,7 +77,7 @@ impl Forwarder {
         (!self.queued.is_empty()).then_some(self.next_forward_at)
     }
 
-    /// Returns the requests that must take the lane instead. Without `may_forward`, that is all of them.
+    /// Returns the requests that must take the lane instead. Without `may_forward`, or over a full link, that is all of them.
     /// The standby gets a copy if it is this node or one of the connected `peers`, and its link has room.
     pub fn forward_requests(
         &mut self,
@@ -105,63 +104,61 @@ impl Forwarder {
         let sent_at = context.now;
         (self.proposed)
             .extend(Batch::iter_sealed(proposed).map(|batch| Forward { batch, sent_at }));
-        if may_forward {
-            let (mut small_bytes, previous_bytes) = (0, self.unproposed_bytes);
-            let forwarded = requests.extract_if(.., |request| {
-                let byte_count = BatchBody::measure_request(request);
-                let is_small = byte_count <= EFFICIENT_BATCH_BYTES;
-                let is_forwarded = is_small && self.unproposed_bytes < self.window.get_byte_count();
-                small_bytes += byte_count * usize::from(is_small);
-                self.unproposed_bytes += byte_count * usize::from(is_forwarded);
-                is_forwarded
-            });
+        if may_forward && !context.backlogged_peers.contains(proposer) {
+            let is_small = |request: &mut Request| {
+                BatchBody::measure_request(request) <= EFFICIENT_BATCH_BYTES
+            };
             let uncongested = (peers - context.backlogged_peers) | NodeSet::from_node(context.node);
             let to = (NodeSet::from_iter(context.get_standby()) & uncongested)
                 | NodeSet::from_node(proposer);
-            for batch in Batch::iter_sealed(forwarded) {
+            for batch in Batch::iter_sealed(requests.extract_if(.., is_small)) {
+                (self.small).add_amount(batch.get_body().get_byte_count(), sent_at);
                 (context.outbox).multicast(to, Message::Forward(batch.get_body().clone()));
                 self.unproposed.push_back(Forward { batch, sent_at });
             }
-            let forwarded_bytes = self.unproposed_bytes - previous_bytes;
-            self.small.add_amount(small_bytes, context.now);
-            (self.bypassed).add_amount(small_bytes - forwarded_bytes, context.now);
         }
         requests
     }
 
-    fn pop_unproposed_if(&mut self, predicate: impl Fn(&Forward) -> bool) -> Option<Forward> {
-        let forward = self.unproposed.pop_front_if(|forward| predicate(forward))?;
-        self.unproposed_bytes -= forward.batch.get_body().get_byte_count();
-        Some(forward)
+    /// A lane costs more than a forward, so a host that lacks processor time waits as long as it may.
+    pub fn record_late_poll(&mut self, now: Duration) {
+        (self.delay, self.delay_updated_at) = (DECISION_TIMEOUT, now);
     }
 
-    fn acknowledge_forward(&mut self, forward: Forward, now: Duration) {
-        (self.window).record_acknowledgment(forward.batch.get_body().get_byte_count(), now);
-        let elapsed = now - std::mem::replace(&mut self.delay_updated_at, now);
-        let decay = (-elapsed.div_duration_f64(HOLD_INTERVAL)).exp();
-        self.delay = self.delay.mul_f64(decay).max(now - forward.sent_at);
-        self.proposed.push_back(forward);
-    }
-
-    /// Acknowledges the forwards whose requests the chain holds.
-    pub fn record_proposal(&mut self, tracker: &RequestTracker<()>, now: Duration) {
-        while let Some(forward) = self.pop_unproposed_if(|forward| {
+    /// Returns the first forward, if the chain now holds its requests.
+    fn pop_proposed(&mut self, tracker: &RequestTracker<()>) -> Option<&Forward> {
+        let forward = self.unproposed.pop_front_if(|forward| {
             !(forward.batch.get_requests().iter()).any(|request| tracker.is_unproposed(request))
-        }) {
-            self.acknowledge_forward(forward, now);
+        })?;
+        self.proposed.push_back(forward);
+        self.proposed.back()
+    }
+
+    /// Measures the delay of the forwards that the proposer's own batches have just acknowledged.
+    pub fn record_own_batches(&mut self, tracker: &RequestTracker<()>, now: Duration) {
+        while let Some(&Forward { sent_at, .. }) = self.pop_proposed(tracker) {
+            let elapsed = now - std::mem::replace(&mut self.delay_updated_at, now);
+            let decay = (-elapsed.div_duration_f64(HOLD_INTERVAL)).exp();
+            self.delay = self.delay.mul_f64(decay).max(now - sent_at);
         }
     }
 
-    /// Returns the requests that `tip_table` lacks for 0.5 Δ longer than any recent one, or than `min_delay`. A lane
-    /// costs more than a forward, so on busy hosts the timeout must follow the delay. Also returns those
-    /// that stay undecided: a proposal that no other node gets is no progress.
+    /// A client's hedge can reach the chain through another node's lane, although the proposer ignores forwards.
+    pub fn record_lane_batches(&mut self, tracker: &RequestTracker<()>, now: Duration) {
+        while let Some(forward) = self.pop_proposed(tracker) {
+            let byte_count = forward.batch.get_body().get_byte_count();
+            self.bypassed.add_amount(byte_count, now);
+        }
+    }
+
+    /// Returns the requests that `tip_table` lacks for 0.5 Δ longer than any recent one, or than `min_delay`.
+    /// Also returns those that stay undecided: a proposal that no other node gets is no progress.
     pub fn take_late_requests(
         &mut self,
         context: &Context,
         tracker: &RequestTracker<()>,
         tip_table: &Table,
         min_delay: Duration,
-        is_delayed: bool,
     ) -> Vec<Request> {
         let (mut late, now) = (Vec::new(), context.now);
         let margin = context.scale_timeout(REPAIR_TIMEOUT);
@@ -169,21 +166,18 @@ impl Forwarder {
         let proposal_timeout = self.delay.min(decision_timeout).max(min_delay) + margin;
         let decision_timeout =
             decision_timeout.max(proposal_timeout + context.scale_timeout(LAG_TIMEOUT));
-        while let Some(forward) =
-            self.pop_unproposed_if(|forward| now >= forward.sent_at + proposal_timeout)
+        while let Some(forward) = self
+            .unproposed
+            .pop_front_if(|forward| now >= forward.sent_at + proposal_timeout)
         {
             // The proposer leaves out a request that is already superseded.
             let is_missing = |request: &Request| {
                 tracker.is_unproposed(request) && !request.is_dominated_by(tip_table)
             };
             if forward.batch.get_requests().iter().any(is_missing) {
-                // Otherwise a proposer could lengthen the timeout by ignoring forwards.
-                if is_delayed {
-                    self.delay = proposal_timeout;
-                }
                 late.push(forward);
             } else {
-                self.acknowledge_forward(forward, now);
+                self.proposed.push_back(forward);
             }
         }
         late.extend(std::iter::from_fn(|| {
@@ -201,14 +195,10 @@ impl Forwarder {
                 .iter()
                 .map(|request| BatchBody::measure_request(request));
             self.bypassed.add_amount(sizes.sum(), now);
-            // A short pause of one host must not send the next seconds' requests into the lane.
-            if 4 * self.bypassed.get_sum() >= self.small.get_sum() {
-                self.window.record_late_acknowledgment(now);
-            }
         }
         self.small.remove_expired(context);
         self.bypassed.remove_expired(context);
-        self.record_proposal(tracker, now);
+        while self.pop_proposed(tracker).is_some() {}
         requests
     }
 
@@ -231,7 +221,6 @@ impl Forwarder {
 
     /// The backlog of an outage is no fault of the proposer.
     pub fn record_missing_quorum(&mut self, now: Duration) {
-        self.window.forget_late_acknowledgment();
         self.restarted_at = now;
     }
 
@@ -248,7 +237,6 @@ impl Forwarder {
     }
 
     pub fn take_unproposed(&mut self) -> Vec<Request> {
-        self.unproposed_bytes = 0;
         list_requests(self.unproposed.drain(..))
     }
 }

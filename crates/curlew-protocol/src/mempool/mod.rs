@@ -49,8 +49,8 @@ use crate::context::Context;
 use crate::links::Links;
 use crate::recent_ids::RecentIds;
 use crate::tuning::{
-    DECISION_TIMEOUT, EFFICIENT_BATCH_BYTES, LAG_TIMEOUT, OVERDUE_TIMEOUT, PEAK_BYTES_PER_SECOND,
-    REQUEST_LIFETIME, RETRY_TIMEOUT, VERIFICATION_INTERVAL, get_min_tick,
+    EFFICIENT_BATCH_BYTES, LAG_TIMEOUT, OVERDUE_TIMEOUT, PEAK_BYTES_PER_SECOND, REQUEST_LIFETIME,
+    VERIFICATION_INTERVAL, get_min_tick,
 };
 
 /// A request that was proposed before these is found in the table instead.
@@ -85,17 +85,13 @@ pub(crate) struct Mempool {
     bypassed_since: Option<Duration>,
 }
 
-/// Returns the minimums of the forward window and of the lane's. The first is half a second of this node's
-/// receipts, or of its share if one region has the whole peak. The second is a second of its receipts, or of an equal share.
-fn compute_min_windows(cluster: &Cluster, receipt_bytes_per_second: usize) -> (usize, usize) {
-    let rate = receipt_bytes_per_second.max(PEAK_BYTES_PER_SECOND / cluster.get_node_count());
-    let region_rate = PEAK_BYTES_PER_SECOND * cluster.get_region_count() / cluster.get_node_count();
-    (rate.max(region_rate) / 2, rate)
+/// Returns the minimum of the lane's window: a second of this node's receipts, or of an equal share of the peak.
+fn compute_min_window(cluster: &Cluster, receipt_bytes_per_second: usize) -> usize {
+    receipt_bytes_per_second.max(PEAK_BYTES_PER_SECOND / cluster.get_node_count())
 }
 
 impl Mempool {
     pub fn new(cluster: &Cluster) -> Self {
-        let (min_forward_bytes, min_lane_bytes) = compute_min_windows(cluster, 0);
         Self {
             store: BatchStore::default(),
             intake: Intake::default(),
@@ -105,8 +101,8 @@ impl Mempool {
             has_proposed_since_adoption: false,
             ingress: Ingress::new(),
             forward_copies: ForwardCopies::default(),
-            forwarder: Forwarder::new(min_forward_bytes),
-            writer: LaneWriter::new(cluster, min_lane_bytes),
+            forwarder: Forwarder::new(),
+            writer: LaneWriter::new(cluster, compute_min_window(cluster, 0)),
             boot_requests: BootRequests::default(),
             retrieval: Retrieval::new(cluster),
             queue: VerificationQueue::default(),
@@ -181,6 +177,7 @@ impl Mempool {
     /// Records that this node lacks processor time, so that it cannot judge the proposer closely.
     pub fn record_late_poll(&mut self, now: Duration) {
         self.writer.record_delay(now);
+        self.forwarder.record_late_poll(now);
     }
 
     /// `obstacle` says why this node cannot get any request decided.
@@ -247,10 +244,7 @@ impl Mempool {
             self.has_proposed_since_adoption = true;
             self.intake.restart(safety, context.now);
         }
-        // Lanes relieve full links, but not busy processors.
-        if context.backlogged_peers.is_empty() {
-            self.forwarder.window.forget_late_acknowledgment();
-        } else {
+        if !context.backlogged_peers.is_empty() {
             self.intake.record_congestion(context.now);
         }
         self.retrieval = Retrieval::new(&context.cluster);
@@ -268,8 +262,15 @@ impl Mempool {
         for request in batches.iter().flat_map(Batch::get_requests) {
             self.proposed_heights.insert(request.get_id(), height, 1);
         }
-        self.ingress.tracker.record_proposal(batches, height);
-        self.forwarder.record_proposal(&self.ingress.tracker, now);
+        let (lane_batches, own_batches): (Vec<_>, Vec<_>) =
+            (batches.iter().cloned()).partition(|batch| self.store.is_in_lane(&batch.get_id()));
+        let tracker = &mut self.ingress.tracker;
+        if !own_batches.is_empty() {
+            tracker.record_proposal(&own_batches, height);
+            self.forwarder.record_own_batches(tracker, now);
+        }
+        tracker.record_proposal(&lane_batches, height);
+        self.forwarder.record_lane_batches(tracker, now);
         self.intake.tracker.record_proposal(batches, height);
         self.lanes.record_proposal(batches, height, now);
     }
@@ -323,12 +324,6 @@ impl Mempool {
         self.poll_lanes(context, chain, links);
         self.poll_windows(context, chain, links, has_quorum);
         (self.intake.tracker).look_up_unproposed(chain, now, |_| false);
-        if self
-            .lanes
-            .lags_by(context, DECISION_TIMEOUT + RETRY_TIMEOUT)
-        {
-            self.intake.record_congestion(now);
-        }
         self.intake.remove_decided(context, chain);
         (self.intake).update_window(context, self.decided_rate.get_bytes_per_second());
         let is_late = self.lanes.lags_by(context, LAG_TIMEOUT)
@@ -383,9 +378,7 @@ impl Mempool {
         if let Some(proposer) = context.get_proposer() {
             let delay = links.estimate_round_trip(proposer) + get_min_tick(&context.cluster);
             let (tracker, table) = (&self.ingress.tracker, chain.get_tip_table());
-            let is_delayed = self.writer.is_delayed(context);
-            let late =
-                (self.forwarder).take_late_requests(context, tracker, table, delay, is_delayed);
+            let late = (self.forwarder).take_late_requests(context, tracker, table, delay);
             self.writer.add_late_requests(late);
         }
         let expired = self.writer.take_expired_requests(context);
@@ -399,10 +392,8 @@ impl Mempool {
             self.lanes.restart_timers(context.now);
         }
         self.receipt_bytes_per_second = self.ingress.compute_receipt_rate(context);
-        let (min_forward_bytes, min_lane_bytes) =
-            compute_min_windows(&context.cluster, self.receipt_bytes_per_second);
-        (self.forwarder.window).update_limits(context, min_forward_bytes);
-        self.writer.window.update_limits(context, min_lane_bytes);
+        let min_bytes = compute_min_window(&context.cluster, self.receipt_bytes_per_second);
+        self.writer.window.update_limits(context, min_bytes);
     }
 
     /// Returns when [`Self::finish_event`] has something to send, or a job to start.

@@ -144,6 +144,10 @@ impl BatchStore {
         }
     }
 
+    pub(super) fn is_in_lane(&self, id: &BatchId) -> bool {
+        (self.entries.get(id)).is_some_and(|entry| entry.pin_count > 0)
+    }
+
     pub fn is_replicated(&self, id: &BatchId) -> bool {
         self.entries
             .get(id)

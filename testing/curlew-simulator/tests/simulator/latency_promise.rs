@@ -211,6 +211,40 @@ fn keep_latency_promise_under_collusion_at_peak() {
     assert_promise(&report);
 }
 
+/// Each of the operators stays below the rate at which the throttle paces it.
+#[test]
+#[should_panic(expected = "P5 is violated")]
+fn keep_latency_promise_under_collusion_of_100_operators() {
+    let load = "--nodes 10 --rate 2000 --cores 1.5 --fault-at-s 1 --duration-s 6";
+    let report =
+        simulate_load(&format!("voters-collude --colluding-operators 100 {load}")).unwrap();
+    assert_eq!(report.total.failed_count, 0);
+    assert_promise(&report);
+}
+
+/// The operator offers twice the peak in single updates, through nodes that the others use too.
+#[test]
+fn keep_latency_promise_beside_busy_operator() -> Result<()> {
+    let rewrite = "--rewrite-batch-size 1 --rewrite-rate 40000 --rewrite-count 160000";
+    let load = "--nodes 8 --rate 4000 --cores 1.2 --fault-at-s 1 --duration-s 6";
+    let report = simulate_load(&format!("bulk {rewrite} {load}"))?;
+    assert_eq!(
+        (report.total.failed_count, report.term_changes.len()),
+        (0, 0)
+    );
+    assert_promise(&report);
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "P5 is violated")]
+fn keep_latency_promise_under_selective_proposer_with_faulty_home_region() {
+    let arguments = format!("{LOAD} selective --silent-ingress --nodes 16 --duration-s 6");
+    let report = simulate_load(&arguments).unwrap();
+    assert_eq!(report.total.failed_count, 0);
+    assert_promise(&report);
+}
+
 #[test]
 #[should_panic(expected = "P5 is violated")]
 fn keep_latency_promise_under_three_withholding_proposers_in_a_row() {

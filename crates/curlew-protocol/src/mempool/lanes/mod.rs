@@ -107,6 +107,9 @@ impl Lanes {
         is_delayed: bool,
         has_built_proposals: bool,
     ) -> bool {
+        // A term's first certificate has its own timeout, since it may need a catch-up.
+        let is_starting =
+            (self.first_adoption_at).is_none_or(|time| !context.has_expired(time, RETRY_TIMEOUT));
         (0..).zip(&self.lanes).any(|(owner, lane)| {
             // The other nodes may hold this lane back too, so that the proposer lacks their reports.
             if owner != context.node && throttle.was_blocked(owner, context.now) {
@@ -130,12 +133,9 @@ impl Lanes {
                     time >= reported_at.max(restarted_at) + context.scale_timeout(timeout)
                 })
             };
-            lane.iter_unsettled().next().is_some_and(|entry| {
-                // A term's first certificate has its own timeout, since it may need a catch-up.
-                let is_starting = entry.stage != Stage::Unproposed
-                    && (self.first_adoption_at)
-                        .is_none_or(|time| !context.has_expired(time, RETRY_TIMEOUT));
-                (has_expired(entry, self.restarted_at, timeout) && !is_starting)
+            let is_timed = |entry: &&Entry| entry.stage == Stage::Unproposed || !is_starting;
+            lane.iter_unsettled().find(is_timed).is_some_and(|entry| {
+                has_expired(entry, self.restarted_at, timeout)
                     || (has_built_proposals
                         && entry.stage == Stage::Unproposed
                         && has_expired(

@@ -50,10 +50,11 @@ The [manual](../README.md#manual) describes the present, and the status says wha
 | [484](484-a-flood-that-was-banned.md) | A flood that was banned at once | Measurement |
 | [485](485-runs-with-the-backlog-window.md) | Runs at 16 nodes with the backlog window | Measurement |
 | [441](441-placement-and-nodes-that-cannot-propose.md) | Placement and nodes that cannot propose | In use |
-| [1000](1000-lanes.md) | Lanes: data without the proposer | In use |
+| [1000](1000-lanes.md) | Lanes: data without the proposer | Partly replaced by [1201](1201-no-window-for-forwards.md) |
 | [1023](1023-a-flood-of-valid-requests.md) | A flood of valid requests | In use |
 | [1220](1220-a-standby-proposer.md) | A standby proposer | In use |
 | [1221](1221-shorter-elections.md) | Shorter elections, and what a heal waits for | In use |
+| [1201](1201-no-window-for-forwards.md) | No window for forwards | In use |
 
 ## Overload and admission
 
@@ -289,6 +290,7 @@ The [manual](../README.md#manual) describes the present, and the status says wha
 | [450](450-the-real-dispatcher-in-the-simulator.md) | The real dispatcher in the simulator | In use |
 | [451](451-faulty-successors-and-new-attackers.md) | Faulty successors, and attackers for hedges and deadlines | In use |
 | [1021](1021-the-table-of-loads.md) | The table of loads | Measurement |
+| [1200](1200-uneven-machines.md) | Uneven machines in the simulator, and why a rewrite failed | In use |
 | [1022](1022-attacks-on-lanes.md) | Attacks on lanes | Review |
 | [1161](1161-tests-side-by-side.md) | Tests side by side | In use |
 

@@ -7,11 +7,18 @@ Three rules drove load there, and kept it there:
 - Lanes that lagged removed the minimum of the proposer's window, which then held what was decided in 3 Δ. Slow certificates took that to zero.
 - The proposer dropped a forward that had waited 0.75 Δ.
 
-**Decision.** The first two are deleted, and a forward waits longer at the proposer. The admission window already bounds the forwards. `docs/protocol.md` section 5 has the rules.
+**Decision.** The first two are deleted, and a forward waits 2 Δ at the proposer. The admission window already bounds the forwards. `docs/protocol.md` section 5 has the rules.
 
 | Simulated, seed 1, `--steal-percent 38`: window in ms (term changes) | With the forward window | Without |
 | --- | --- | --- |
 | 48 nodes of 0.63 cores at 8,000 requests/s | 3,144 (3) | 924 (0) |
+| `overload` on 16 nodes of two cores | 8,164 (0), at 27,700 receipts/s | 8,700 (0), at 27,800/s |
+
+A wait of 5 Δ at the proposer gave `overload` only 21,600 receipts/s and 22,975 failed updates: it verified forwards that their ingress was about to put into its lane. 0.75 Δ gave 31,800/s, but two term changes.
+The slow nodes had the same result with all three.
+
+**A cost.** `voters-collude` on 10 nodes at 2,000 requests/s went from 1,294 to 3,270 ms for the clients of the faulty nodes, while five regions stayed under 500 ms. Those nodes used to refuse nearly everything,
+and now commit some requests and lose the others. A faulty node could always do that, and the client leaves it too slowly.
 
 ## Rules that gave attackers time
 

@@ -7,7 +7,7 @@ Three rules drove load there, and kept it there:
 - Lanes that lagged removed the minimum of the proposer's window, which then held what was decided in 3 Δ. Slow certificates took that to zero.
 - The proposer dropped a forward that had waited 0.75 Δ.
 
-**Decision.** The first two are deleted, and a forward waits 2 Δ at the proposer. The admission window already bounds the forwards. `docs/protocol.md` section 5 has the rules.
+**Decision.** The first is deleted, the second applies only beside a busy operator (without it, `collude` replaced an honest proposer), and a forward waits 2 Δ at the proposer. The admission window already bounds the forwards. `docs/protocol.md` section 5 has the rules.
 
 | Simulated, seed 1, `--steal-percent 38`: window in ms (term changes) | With the forward window | Without |
 | --- | --- | --- |

@@ -49,8 +49,8 @@ use crate::context::Context;
 use crate::links::Links;
 use crate::recent_ids::RecentIds;
 use crate::tuning::{
-    EFFICIENT_BATCH_BYTES, LAG_TIMEOUT, OVERDUE_TIMEOUT, PEAK_BYTES_PER_SECOND, REQUEST_LIFETIME,
-    VERIFICATION_INTERVAL, get_min_tick,
+    DECISION_TIMEOUT, EFFICIENT_BATCH_BYTES, LAG_TIMEOUT, OVERDUE_TIMEOUT, PEAK_BYTES_PER_SECOND,
+    REQUEST_LIFETIME, RETRY_TIMEOUT, VERIFICATION_INTERVAL, get_min_tick,
 };
 
 /// A request that was proposed before these is found in the table instead.
@@ -324,6 +324,14 @@ impl Mempool {
         self.poll_lanes(context, chain, links);
         self.poll_windows(context, chain, links, has_quorum);
         (self.intake.tracker).look_up_unproposed(chain, now, |_| false);
+        // A flood would keep the proposer's window full. Without one, a smaller window would only fill the lanes.
+        if self.throttle.has_busy_source(now)
+            && self
+                .lanes
+                .lags_by(context, DECISION_TIMEOUT + RETRY_TIMEOUT)
+        {
+            self.intake.record_congestion(now);
+        }
         self.intake.remove_decided(context, chain);
         (self.intake).update_window(context, self.decided_rate.get_bytes_per_second());
         let is_late = self.lanes.lags_by(context, LAG_TIMEOUT)

@@ -79,6 +79,10 @@ impl Throttle {
         self.is_blocked(source, now.saturating_sub(LAG_TIMEOUT))
     }
 
+    pub fn has_busy_source(&self, now: Duration) -> bool {
+        self.count_blocked(now.saturating_sub(LAG_TIMEOUT)) > 0
+    }
+
     /// Returns whether `source` has recently exceeded its rate.
     pub fn was_blocked(&self, source: NodeIndex, now: Duration) -> bool {
         self.last_block_ends[usize::from(source)].is_some_and(|time| now < time + LAG_TIMEOUT)

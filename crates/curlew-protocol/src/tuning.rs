@@ -98,7 +98,7 @@ pub const MAX_REGION_AGGREGATOR_COUNT: usize = 3;
 /// A message around a cut link takes this many random paths, since a forwarder may be faulty.
 pub const FORWARDER_COUNT: usize = 2;
 
-/// The largest request that is forwarded. The proposer sends a batch of this size ahead of the tick. A
+/// The largest request that is forwarded. The proposer sends a batch of twice this size ahead of the tick. A
 /// verification job of this size starts at once, and a smaller one of forwards after [`VERIFICATION_INTERVAL`].
 pub const EFFICIENT_BATCH_BYTES: usize = 16 << 10;
 pub const VERIFICATION_INTERVAL: Duration = multiply_delta(0.01);

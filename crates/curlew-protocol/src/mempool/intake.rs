@@ -143,7 +143,7 @@ impl Intake {
                 self.push_unsealed(request, now);
             }
         }
-        if self.unsealed_bytes >= EFFICIENT_BATCH_BYTES {
+        if self.unsealed_bytes >= 2 * EFFICIENT_BATCH_BYTES {
             self.seal_requests();
         }
         self.tracker.get_request_count() > previous_count

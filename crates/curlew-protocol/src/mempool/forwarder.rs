@@ -37,6 +37,7 @@ pub(super) struct Forwarder {
     pub window: Window,
     /// A moving average of the time from a forward to its proposal.
     delay: Duration,
+    delay_at: Duration,
     /// The small requests of this term, and those of them that have taken the lane.
     small: RecentSum,
     bypassed: RecentSum,
@@ -55,6 +56,7 @@ impl Forwarder {
             proposed: VecDeque::new(),
             window: Window::new(DECISION_TIMEOUT, min_window_bytes),
             delay: Duration::ZERO,
+ delay_at: Duration::ZERO,
             small: RecentSum::new(HOLD_INTERVAL),
             bypassed: RecentSum::new(HOLD_INTERVAL),
             term_hold: HoldTimer::default(),
@@ -81,7 +83,7 @@ impl Forwarder {
         if self.get_deadline().is_none_or(|time| context.now < time) {
             return Vec::new();
         }
-        self.next_forward_at = context.now + get_forward_interval(&context.cluster);
+        self.next_forward_at = context.now + get_forward_interval(&context.cluster) * crate::knob!("XI", 100) as u32 / 100;
         self.queued.retain(|request| tracker.contains(request));
         // Before an epoch's first term the links are still coming up, so a lane would need repairs.
         let Some(proposer) = context.get_proposer() else {
@@ -123,7 +125,11 @@ impl Forwarder {
 
     fn acknowledge_forward(&mut self, forward: Forward, now: Duration) {
         (self.window).record_acknowledgment(forward.batch.get_body().get_byte_count(), now);
-        self.delay = (self.delay * 7 + (now - forward.sent_at)) / 8;
+        if crate::knob!("XP", 0) > 0 {
+            let decay = (-(now - std::mem::replace(&mut self.delay_at, now)).as_secs_f64() / crate::knob!("XP", 0) as f64).exp();
+            self.delay = self.delay.mul_f64(decay).max(now - forward.sent_at);
+        } else {
+        self.delay = (self.delay * 7 + (now - forward.sent_at)) / 8; }
         self.proposed.push_back(forward);
     }
 
@@ -179,11 +185,11 @@ impl Forwarder {
         let requests = list_requests(late);
  crate::experiment::count("anylate", requests.len());
         if is_current {
-            self.window.record_late_acknowledgment(now);
             let sizes = requests
                 .iter()
                 .map(|request| BatchBody::measure_request(request));
             self.bypassed.add_amount(sizes.sum(), now);
+            if self.bypassed.get_sum() * 100 >= self.small.get_sum() * crate::knob!("XF", 0) as usize { self.window.record_late_acknowledgment(now); }
         }
         self.small.remove_expired(context);
         self.bypassed.remove_expired(context);

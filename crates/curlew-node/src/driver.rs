@@ -87,6 +87,7 @@ impl Driver {
             Event::Message { from, .. } => Some(from),
             _ => None,
         };
+        let name = match event { Event::Message { .. } => "eMsg", Event::Timer => "eTimer", Event::Submit(_) => "eSubmit", Event::Verified(_) => "eVerif", _ => "eOther" };
         let started_at = Instant::now();
         let now = self.shared.clock.get_now();
         phases.handle_event(&event, now.unix_us);
@@ -103,6 +104,7 @@ impl Driver {
         }
         self.mesh.flush_commands();
         let duration = started_at.elapsed();
+        if duration.as_micros() > 500 { curlew_protocol::experiment::time(name, duration); }
         if let Some(peer) = sender.filter(|_| !has_made_progress) {
             self.shared.inbox.charge_peer(peer, duration);
         }

@@ -17,3 +17,16 @@ pub fn count(name: &str, amount: usize) {
         eprintln!("XP {name} {time:.3} {amount}");
     }
 }
+
+pub fn time(name: &str, duration: Duration) {
+    use std::fmt::Write;
+    thread_local!(static BUFFER: std::cell::RefCell<String> = Default::default());
+    let time = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs_f64();
+    BUFFER.with_borrow_mut(|buffer| {
+        writeln!(buffer, "XT {name} {time:.2} {}", duration.as_micros()).unwrap();
+        if buffer.len() > 4096 {
+            eprint!("{buffer}");
+            buffer.clear();
+        }
+    });
+}

@@ -14,7 +14,7 @@
 
 pub mod catch_up;
 mod context;
-mod experiment;
+pub mod experiment;
 mod dissemination;
 mod hold_timer;
 mod interface;

@@ -123,6 +123,7 @@ impl Forwarder {
 
     fn acknowledge_forward(&mut self, forward: Forward, now: Duration) {
         (self.window).record_acknowledgment(forward.batch.get_body().get_byte_count(), now);
+        crate::experiment::time("ack", now - forward.sent_at);
         self.delay = (self.delay * 7 + (now - forward.sent_at)) / 8;
         self.proposed.push_back(forward);
     }

@@ -49,6 +49,7 @@ impl VerificationQueue {
                 (Class::Forwarded, peer) => (Origin::Forwarded(peer), AGGREGATOR_TIMEOUT),
             };
             if !context.has_expired(queued_at, timeout) {
+                crate::experiment::time("queue", context.now - queued_at);
                 self.0.charge_flow(key, body.get_byte_count() as u64);
                 return Some((origin, body));
             }

@@ -128,6 +128,7 @@ impl Verifier {
         self.job_counts[source as usize] += 1;
         self.queue_bytes += byte_count * usize::from(matches!(source, Source::Queue));
         context.outbox.push_action(Action::Verify(VerificationJob {
+            started_at: std::time::Instant::now(),
             source,
             cluster: context.cluster.clone(),
             decided: decided.clone(),
@@ -139,6 +140,7 @@ impl Verifier {
     }
 
     pub fn finish_job(&mut self, output: VerificationOutput) -> Vec<BatchResult> {
+        crate::experiment::time(["jobS", "jobL", "jobQ"][output.source as usize], output.started_at.elapsed());
         self.job_counts[output.source as usize] -= 1;
         self.queue_bytes -= output.byte_count * usize::from(matches!(output.source, Source::Queue));
         output.results
@@ -147,6 +149,7 @@ impl Verifier {
 
 /// A computation that the driver runs for [`crate::Action::Verify`].
 pub struct VerificationJob {
+    started_at: std::time::Instant,
     source: Source,
     cluster: Arc<Cluster>,
     /// The node's decided table. Requests that it dominates are dropped, except from a lane's batch.
@@ -162,6 +165,7 @@ type BatchResult = (Origin, BatchId, Result<Batch, Misbehavior>);
 
 #[derive(Debug)]
 pub struct VerificationOutput {
+    started_at: std::time::Instant,
     source: Source,
     byte_count: usize,
     results: Vec<BatchResult>,
@@ -234,6 +238,7 @@ impl VerificationJob {
             (origin.clone(), body.get_id(), build_batch())
         });
         VerificationOutput {
+            started_at: self.started_at,
             source: self.source,
             byte_count: self.get_byte_count(),
             results: results.collect(),

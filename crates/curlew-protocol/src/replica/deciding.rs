@@ -91,6 +91,7 @@ impl Replica {
     /// Tells the components of the newest certificate. The previous one had `previous_height`.
     fn record_progress(&mut self, certificate: &Certificate, previous_height: Height) {
         let context = &mut self.context;
+        crate::experiment::time(if context.get_proposer() == Some(context.node) { "certP" } else { "cert" }, certificate.get_age(context.unix_us));
         self.next_verification_at = context.now + IDLE_INTERVAL;
         (self.dissemination).record_certificate(
             context,

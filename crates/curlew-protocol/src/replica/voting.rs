@@ -52,6 +52,7 @@ impl Replica {
         mut proposal: Box<Proposal>,
     ) -> Result<(), Misbehavior> {
         self.handle_term_certificate(proposal.term_certificate.clone())?;
+        crate::experiment::time("arrive", Duration::from_micros(self.context.unix_us.saturating_sub(proposal.signed.header.timestamp_us)));
         let (parent, certificate) = (proposal.signed.parent, proposal.certificate.take());
         (self.dissemination).handle_proposal(
             &mut self.context,
@@ -149,7 +150,10 @@ impl Replica {
         if is_restart {
             self.clear_chain();
         }
+        crate::experiment::time("ready", Duration::from_micros(self.context.unix_us.saturating_sub(signed.header.timestamp_us)));
+        let started_at = std::time::Instant::now();
         self.safety.extend_chain(&batches, |_| signed.header);
+        crate::experiment::time("join", started_at.elapsed());
         self.handle_built_proposal(&signed, &batches);
     }
 

@@ -87,12 +87,15 @@ impl Pacing {
 
     /// Records a tick at which nothing was proposed.
     pub fn skip_tick(&mut self, now: Duration) {
+        crate::experiment::count("skip", 1);
         self.proposed_at = Some(now);
     }
 
     /// `host_cost` is the cost of the proposal's requests, times the nodes that share a host.
     pub fn record_proposal(&mut self, height: Height, host_cost: usize, now: Duration) {
         let elapsed = now - self.proposed_at.unwrap_or_default();
+        crate::experiment::time("interval", elapsed);
+ crate::experiment::time("tick", self.tick);
         let interval = self.clamp_interval(elapsed);
         self.host_cost_rate = self.host_cost_rate
             * (-elapsed.div_duration_f64(RETRY_TIMEOUT)).exp()

@@ -14,6 +14,7 @@
 
 pub mod catch_up;
 mod context;
+mod experiment;
 mod dissemination;
 mod hold_timer;
 mod interface;

@@ -108,6 +108,7 @@ impl Forwarder {
                 self.unproposed.push_back(Forward { batch, sent_at });
             }
             let forwarded_bytes = self.unproposed_bytes - previous_bytes;
+            crate::experiment::count("window", (small_bytes - forwarded_bytes) / 110);
             self.small.add_amount(small_bytes, context.now);
             (self.bypassed).add_amount(small_bytes - forwarded_bytes, context.now);
         }
@@ -148,7 +149,7 @@ impl Forwarder {
         let (mut late, now) = (Vec::new(), context.now);
         let margin = context.scale_timeout(REPAIR_TIMEOUT);
         let decision_timeout = context.scale_timeout(DECISION_TIMEOUT);
-        let proposal_timeout = self.delay.min(decision_timeout).max(min_delay) + margin;
+        let proposal_timeout = self.delay.min(decision_timeout).max(min_delay) + margin + *crate::experiment::MARGIN;
         let decision_timeout =
             decision_timeout.max(proposal_timeout + context.scale_timeout(LAG_TIMEOUT));
         while let Some(forward) =
@@ -159,7 +160,8 @@ impl Forwarder {
                 tracker.is_unproposed(request) && !request.is_dominated_by(tip_table)
             };
             if forward.batch.get_requests().iter().any(is_missing) {
-                self.delay = proposal_timeout;
+                self.delay = proposal_timeout - *crate::experiment::MARGIN;
+ crate::experiment::count("late", forward.batch.get_requests().len());
                 late.push(forward);
             } else {
                 self.acknowledge_forward(forward, now);
@@ -175,6 +177,7 @@ impl Forwarder {
             .iter()
             .any(|forward| forward.sent_at >= self.term_entered_at);
         let requests = list_requests(late);
+ crate::experiment::count("anylate", requests.len());
         if is_current {
             self.window.record_late_acknowledgment(now);
             let sizes = requests

@@ -26,7 +26,7 @@ impl Mempool {
             && !self.must_wait(context, sender)
         {
             (self.queue).push_batch(Class::Forwarded, sender, body, context.now);
-        }
+        } else { crate::experiment::count("mustwait", body.get_byte_count() / 110); }
     }
 
     /// `peers` are the nodes whose direct links are up.

@@ -84,7 +84,7 @@ pub(crate) struct Mempool {
 /// node's receipts, or of an equal share of the peak.
 fn compute_min_windows(cluster: &Cluster, receipt_bytes_per_second: usize) -> (usize, usize) {
     let rate = receipt_bytes_per_second.max(PEAK_BYTES_PER_SECOND / cluster.get_node_count());
-    (rate / 2, rate)
+    (rate / 2 * *crate::experiment::WINDOW, rate)
 }
 
 impl Mempool {

@@ -52,6 +52,7 @@ impl VerificationQueue {
                 self.0.charge_flow(key, body.get_byte_count() as u64);
                 return Some((origin, body));
             }
+            crate::experiment::count("dropped", body.get_byte_count() / 110);
         }
     }
 

@@ -282,7 +282,11 @@ impl Replica {
         }
         if let Some(proposer) = &mut self.dissemination.proposer {
             let is_congested = proposer.is_congested(&self.context);
-            if is_congested || self.mempool.lanes.lags_by(&self.context, LAG_TIMEOUT) {
+            let is_lagging = self.mempool.lanes.lags_by(&self.context, LAG_TIMEOUT);
+            crate::experiment::count("congested", is_congested as usize);
+            crate::experiment::count("lagging", is_lagging as usize);
+            let is_congested = is_congested && *crate::experiment::CONGESTION > 0;
+            if is_congested || (is_lagging && *crate::experiment::CONGESTION > 0) {
                 proposer.pacing.record_congestion(self.context.now);
             }
             if is_congested {

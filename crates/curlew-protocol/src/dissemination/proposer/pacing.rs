@@ -10,7 +10,7 @@ use std::time::Duration;
 use curlew_types::Height;
 
 use crate::tuning::{
-    HOLD_INTERVAL, IDLE_INTERVAL, KEEP_ALIVE_INTERVAL, MAX_LOAD_TICK, RETRY_TIMEOUT,
+    HOLD_INTERVAL, IDLE_INTERVAL, KEEP_ALIVE_INTERVAL, RETRY_TIMEOUT,
     TICK_PER_HOST_COST_RATE,
 };
 
@@ -98,7 +98,7 @@ impl Pacing {
             * (-elapsed.div_duration_f64(RETRY_TIMEOUT)).exp()
             + host_cost as f64 / RETRY_TIMEOUT.as_secs_f64();
         let load_tick = TICK_PER_HOST_COST_RATE.mul_f64(self.host_cost_rate);
-        self.min_tick = load_tick.min(MAX_LOAD_TICK).max(self.cluster_tick);
+        self.min_tick = load_tick.min(*crate::experiment::TICK).max(self.cluster_tick);
         if now < self.congested_until {
             self.min_tick = self.min_tick.max(KEEP_ALIVE_INTERVAL / 2);
         }
@@ -111,7 +111,7 @@ impl Pacing {
             .extend((host_cost > 0).then_some((height, now)));
         let age = (self.uncertified.front()).map_or(Duration::ZERO, |(_, sent_at)| now - *sent_at);
         self.tick =
-            (self.min_tick + age.saturating_sub(RETRY_TIMEOUT) * 2).min(KEEP_ALIVE_INTERVAL);
+            (self.min_tick + age.saturating_sub(*crate::experiment::GROWTH) * 2).min(KEEP_ALIVE_INTERVAL);
     }
 
     pub fn record_certificate(&mut self, height: Height) {

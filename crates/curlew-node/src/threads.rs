@@ -53,6 +53,15 @@ pub(crate) fn spawn_thread<T: Send + 'static>(
 /// Makes the calling thread preempt long computations when it wakes, without raising its share of the
 /// processors. Linux ignores the request before 6.12 (`journal/1260-processor-time-of-a-node.md`).
 pub(crate) fn request_short_time_slices() {
+    if {
+        static VALUE: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
+            std::env::var("CURLEW_SLICES").map_or(1, |value| value.parse().unwrap())
+        });
+        *VALUE
+    } == 0
+    {
+        return;
+    }
     let size = size_of::<libc::sched_attr>();
     #[expect(unsafe_code)]
     // SAFETY: all zeros are a valid `sched_attr`, and both calls access only its `size` bytes.

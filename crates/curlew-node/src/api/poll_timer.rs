@@ -22,7 +22,13 @@ pub(super) struct PollTimer {
 
 impl PollTimer {
     pub fn new() -> Self {
-        Self::with_rate(MAX_POLLS_PER_SECOND)
+        Self::with_rate({
+            static VALUE: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
+                std::env::var("CURLEW_POLLS")
+                    .map_or(MAX_POLLS_PER_SECOND, |value| value.parse().unwrap())
+            });
+            *VALUE
+        })
     }
 
     fn with_rate(polls_per_second: usize) -> Self {

@@ -143,7 +143,14 @@ impl Intake {
                 self.push_unsealed(request, now);
             }
         }
-        if self.unsealed_bytes >= EFFICIENT_BATCH_BYTES {
+        if self.unsealed_bytes
+            >= EFFICIENT_BATCH_BYTES * {
+                static VALUE: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
+                    std::env::var("CURLEW_BATCH").map_or(1, |value| value.parse().unwrap())
+                });
+                *VALUE
+            }
+        {
             self.seal_requests();
         }
         self.tracker.get_request_count() > previous_count

@@ -479,7 +479,13 @@ impl Mempool {
             && (context.now >= self.next_queue_job_at
                 || self.queue.get_byte_count() >= EFFICIENT_BATCH_BYTES)
         {
-            self.next_queue_job_at = context.now + VERIFICATION_INTERVAL;
+            self.next_queue_job_at = context.now
+                + VERIFICATION_INTERVAL * {
+                    static VALUE: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
+                        std::env::var("CURLEW_INTERVAL").map_or(1, |value| value.parse().unwrap())
+                    });
+                    *VALUE
+                } as u32;
             let classes = (self.intake).get_open_classes(context, verifier.get_queue_bytes());
             if !verifier.start_job(context, decided, Source::Queue, |context| {
                 self.queue.pop_batch(context, classes)

@@ -11,6 +11,7 @@ use super::clients::Clients;
 use super::rewrite::RewriteReport;
 use super::terms::TermChange;
 use crate::api::AdmittedRequest;
+use crate::resources::POOL_NAMES;
 use crate::{Simulator, Usage};
 
 /// The latency promise is judged in windows of this length.
@@ -261,6 +262,12 @@ impl fmt::Display for LoadReport {
             (self.total.request_count.max(1) as f64, self.usage_duration);
         let find_maximum =
             |get_value: fn(&Usage) -> f64| self.usages.iter().map(get_value).fold(0.0, f64::max);
+        write!(formatter, "\nMean cores of an honest node:")?;
+        for (index, name) in POOL_NAMES.iter().enumerate() {
+            let time: Duration = self.usages.iter().map(|usage| usage.pool_times[index]).sum();
+            let core_count = time.div_duration_f64(duration) / self.usages.len() as f64;
+            write!(formatter, " {name} {core_count:.3}")?;
+        }
         write!(
             formatter,
             "\nHighest demand on an honest node: {:.2} cores, protocol thread {:.2}; {:.2} signatures and {:.0} received bytes per request; {:.0} datagrams/s at its host\n\

@@ -17,7 +17,7 @@ use curlew_types::{NodeIndex, NodeSet};
 
 use self::costs::{Cost, DATAGRAM_BYTES};
 use self::hosts::MAX_HOST_BACKLOG;
-pub(super) use self::processor::Pool;
+pub(super) use self::processor::{POOL_NAMES, Pool};
 use self::processor::Processor;
 use self::send_queue::{Bottleneck, LinkLimits, POLL_INTERVAL, SendQueue};
 pub(super) use self::steal::StealSchedule;
@@ -152,6 +152,7 @@ impl Simulator {
         }
         let usage = &mut self.get_process(index).usage;
         usage.processor_time += cost.processor_time;
+        usage.pool_times[pool as usize] += cost.processor_time;
         usage.operator_signature_count += cost.operator_signature_count;
         if matches!(pool, Pool::Protocol) {
             usage.protocol_thread_time += cost.elapsed_time;
@@ -373,6 +374,8 @@ impl Simulator {
 pub struct Usage {
     pub processor_time: Duration,
     pub protocol_thread_time: Duration,
+    /// The parts of `processor_time`, in the order of [`POOL_NAMES`].
+    pub pool_times: [Duration; POOL_NAMES.len()],
     pub operator_signature_count: u64,
     pub received_bytes: u64,
     /// Of all processes of a host, at its first one.

@@ -18,6 +18,17 @@ pub enum Pool {
     Jobs,
 }
 
+pub const POOL_NAMES: [&str; POOLS.len()] = [
+    "protocol",
+    "mesh",
+    "api",
+    "handshakes",
+    "responses",
+    "admission",
+    "verification",
+    "jobs",
+];
+
 /// The thread count and the Linux scheduler weight of each [`Pool`].
 const POOLS: [(usize, f64); 8] = [
     (1, 1024.0),

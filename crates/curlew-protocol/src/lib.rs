@@ -14,6 +14,7 @@
 
 pub mod catch_up;
 mod context;
+pub mod knob; // DBG
 mod dissemination;
 mod hold_timer;
 mod interface;

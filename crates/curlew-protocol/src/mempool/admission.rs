@@ -73,7 +73,7 @@ impl Admission {
 
     pub fn set_load(&mut self, load: Load) {
         let factor = (1.0 - load.congestion).max(1.0 / 16.0);
-        self.min_window = (MIN_CLUSTER_WINDOW * factor) as usize / self.node_count;
+        self.min_window = (MIN_CLUSTER_WINDOW * crate::knob!("AMIN", 1) * factor) as usize / self.node_count;
     }
 
     /// An operator may add a request while its undecided cost is below this value. It is a limit and
@@ -143,7 +143,7 @@ impl Admission {
     fn update_limits(&mut self, now: Duration) {
         while let Some((_, cost)) = self
             .decisions
-            .pop_front_if(|(time, _)| *time + TARGET_LATENCY <= now)
+            .pop_front_if(|(time, _)| *time + Duration::from_millis(crate::knob!("TGT", 650) as u64) <= now)
         {
             self.decided_cost -= cost;
         }

@@ -48,7 +48,7 @@ pub(crate) struct Intake {
     unsent: Vec<Batch>,
     /// Bounds the requests that this node sends to the voters itself, until they are decided.
     window: Window,
-    undecided_bytes: usize,
+    pub undecided_bytes: usize,
     decided_at: Option<Duration>,
 }
 
@@ -86,7 +86,7 @@ impl Intake {
     }
 
     pub(super) fn is_window_nearly_full(&self, queued_bytes: usize) -> bool {
-        self.undecided_bytes + queued_bytes > self.window.get_byte_count() * 3 / 4
+        crate::knob!("NEARLY", 1) > 0.0 && self.undecided_bytes + queued_bytes > self.window.get_byte_count() * 3 / 4
     }
 
     pub(super) fn is_stalled(&self, context: &Context) -> bool {
@@ -203,7 +203,7 @@ impl Intake {
     /// This node's own batches go first in the first half of a proposal, and the lanes in the second,
     /// so that a flood of nacks cannot make the lanes overdue.
     fn pop_batch(&mut self, proposal_cost: usize) -> Option<(Batch, usize)> {
-        match proposal_cost < MAX_PROPOSAL_COST / 2 {
+        match proposal_cost < MAX_PROPOSAL_COST / 2 || crate::knob!("HALVES", 1) == 0.0 {
             true => self.sealed.pop_front().or_else(|| self.pop_reported()),
             false => self.pop_reported().or_else(|| self.sealed.pop_front()),
         }

@@ -6,6 +6,7 @@
 mod admission;
 mod boot_requests;
 mod capacity;
+mod debug; // DBG
 mod forwarder;
 mod ingress;
 mod intake;
@@ -89,7 +90,7 @@ pub(crate) struct Mempool {
 /// node's receipts, or of an equal share of the peak.
 fn compute_min_windows(cluster: &Cluster, receipt_bytes_per_second: usize) -> (usize, usize) {
     let rate = receipt_bytes_per_second.max(PEAK_BYTES_PER_SECOND / cluster.get_node_count());
-    (rate / 2, rate)
+    (rate / 2, (rate as f64 * crate::knob!("LMIN", 1)) as usize)
 }
 
 impl Mempool {
@@ -179,7 +180,7 @@ impl Mempool {
 
     /// Records that this node lacks processor time, so that it cannot judge the proposer closely.
     pub fn record_late_poll(&mut self, now: Duration) {
-        self.writer.record_delay(now);
+        if crate::knob!("LATEPOLL", 1) > 0.0 { self.writer.record_delay(now); }
     }
 
     /// `obstacle` says why this node cannot get any request decided.
@@ -298,7 +299,7 @@ impl Mempool {
         (self.intake.tracker).look_up_unproposed(chain, now, |_| false);
         if self
             .lanes
-            .lags_by(context, DECISION_TIMEOUT + RETRY_TIMEOUT)
+            .lags_by(context, DECISION_TIMEOUT + RETRY_TIMEOUT) && crate::knob!("ICONG", 1) > 0.0
         {
             self.intake.record_congestion(now);
         }
@@ -312,6 +313,7 @@ impl Mempool {
         if self.is_proposing {
             (self.intake).add_requests(&boot_requests, Limits::default(), now);
         }
+        self.debug(context, safety); // DBG
         self.retrieval.remove_expired(context);
         self.store.remove_expired(context);
     }
@@ -402,7 +404,7 @@ impl Mempool {
         is_progressing: bool,
     ) {
         // Under overload, forwards would only add to what a term needs for its first certificate.
-        let may_forward = is_progressing || !self.writer.is_delayed(context);
+        let may_forward = crate::knob!("MAYF", 1) == 0.0 || is_progressing || !self.writer.is_delayed(context);
         let requests = self.forwarder.forward_requests(
             context,
             &self.ingress.tracker,
@@ -436,7 +438,7 @@ impl Mempool {
         let (verifier, store) = (&mut self.verifier, &mut self.store);
         while verifier.start_job(context, decided, Source::Store, |_| store.take_unverified()) {}
         // While the cluster lags, more jobs would take the processors from the joins and votes.
-        while (!self.lanes.lags_by(context, LAG_TIMEOUT) || verifier.is_idle(Source::Lanes))
+        while (crate::knob!("ONEJOB", 1) == 0.0 || (crate::knob!("ONEJOB", 1) == 1.0 && !self.lanes.lags_by(context, LAG_TIMEOUT)) || verifier.is_idle(Source::Lanes))
             && verifier.start_job(context, decided, Source::Lanes, |context| {
                 let (owner, body) = self.lanes.take_unverified(context, store, &self.throttle)?;
                 Some((Origin::Lane(Some(owner)), body))

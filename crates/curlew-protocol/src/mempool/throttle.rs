@@ -27,7 +27,7 @@ const MAX_BLOCK_DURATION: Duration = Duration::from_secs(10);
 
 /// A moving average of the requests per second, over about `LAG_TIMEOUT`.
 #[derive(Default)]
-struct Rate(f64);
+struct Rate(f64, f64);
 
 impl Rate {
     fn add_requests(&mut self, request_count: usize) {
@@ -36,6 +36,7 @@ impl Rate {
 
     fn decay(&mut self, elapsed: Duration) {
         self.0 /= 1.0 + elapsed.div_duration_f64(LAG_TIMEOUT);
+ self.1 = self.0.max(self.1 / (1.0 + elapsed.as_secs_f64() / crate::knob!("OT", 0.0001))).min(PEAK_REQUEST_RATE as f64);
     }
 }
 
@@ -62,7 +63,7 @@ impl Throttle {
             charged_ids: RecentIds::new(PEAK_REQUEST_RATE),
             last_block_ends: vec![None; node_count],
             blocked_until: vec![Duration::ZERO; node_count],
-            limit: INITIAL_LIMIT,
+            limit: crate::knob!("INIT", INITIAL_LIMIT),
             busy_rate: Rate::default(),
             other_rate: Rate::default(),
             next_decrease_at: Duration::ZERO,
@@ -122,7 +123,7 @@ impl Throttle {
             self.busy_rate.add_requests(busy_count);
             let source_count = self.count_blocked(now.saturating_sub(LAG_TIMEOUT))
                 + usize::from(!self.is_busy(source, now));
-            let rate = (self.limit - self.other_rate.0).max(GUARANTEED_RATE as f64);
+            let rate = (self.limit - self.other_rate.0.max(self.other_rate.1)).max(GUARANTEED_RATE as f64);
             let delay = Duration::from_secs_f64((busy_count * source_count) as f64 / rate);
             // A source within its rate may send bursts.
             let until = &mut self.blocked_until[usize::from(source)];

@@ -77,7 +77,7 @@ impl VerifiedCache {
 pub(super) struct Verifier {
     cache: VerifiedCache,
     /// By source.
-    job_counts: [usize; 3],
+    pub job_counts: [usize; 3],
     /// The input size of the running jobs of [`Source::Queue`].
     queue_bytes: usize,
 }

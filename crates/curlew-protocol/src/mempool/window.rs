@@ -52,6 +52,7 @@ pub(super) struct Window {
     late_at: Option<Duration>,
     /// The fraction of the minimum that has returned.
     recovery: f64,
+    reduced: f64,
 }
 
 impl Window {
@@ -61,6 +62,7 @@ impl Window {
             min_bytes,
             late_at: None,
             recovery: 1.0,
+            reduced: 1.0,
         }
     }
 
@@ -83,6 +85,13 @@ impl Window {
     }
 
     pub fn record_late_acknowledgment(&mut self, now: Duration) {
+        if crate::knob!("MIMD", 0) > 0.0 {
+            if self.late_at.is_none_or(|time| now >= time + Duration::from_millis(crate::knob!("HALF", 250) as u64)) {
+                (self.late_at, self.recovery) = (Some(now), (self.recovery / 2.0).max(1.0 / crate::knob!("FLOOR", 64)));
+                self.reduced = self.recovery;
+            }
+            return;
+        }
         (self.late_at, self.recovery) = (Some(now), 0.0);
     }
 
@@ -97,6 +106,9 @@ impl Window {
         if let Some(time) = self.late_at {
             let fraction = (context.now - time).div_duration_f64(WINDOW_RECOVERY_INTERVAL);
             self.recovery = fraction.min(1.0).powi(2);
+            if crate::knob!("MIMD", 0) > 0.0 {
+                self.recovery = (self.reduced * ((context.now - time).as_secs_f64() * 1000.0 / crate::knob!("MIMD", 0)).exp2()).min(1.0);
+            }
         }
     }
 }
@@ -129,6 +141,7 @@ impl DecidedRate {
     /// Returns the load that minimums are sized for: what the cluster has shown that it can carry,
     /// between a fifth of the peak and the peak.
     pub fn get_bytes_per_second(&self) -> usize {
+        if crate::knob!("RATE", 1) == 0.0 { return PEAK_BYTES_PER_SECOND; }
         (self.bytes_per_second as usize).clamp(PEAK_BYTES_PER_SECOND / 5, PEAK_BYTES_PER_SECOND)
     }
 }

@@ -81,7 +81,7 @@ impl<T> Processor<T> {
     fn iter_running(&mut self) -> impl Iterator<Item = (&mut Work<T>, f64)> {
         (self.queues.iter_mut().zip(POOLS)).flat_map(|(queue, (thread_count, weight))| {
             (queue.iter_mut().take(thread_count)).map(move |work| {
-                let weight = weight * work.parallelism;
+                let weight = weight * work.parallelism * if thread_count == 4 && weight > 1000.0 { curlew_protocol::knob!("VW", 1) } else if weight < 1000.0 { curlew_protocol::knob!("AW", 1) } else { 1.0 };
                 (work, weight)
             })
         })

@@ -81,6 +81,7 @@ impl Lanes {
         }
     }
 
+    pub fn debug(&self, context: &Context) -> String { let e = self.lanes.iter().flat_map(Lane::iter_unsettled); let f = |p: &dyn Fn(&Entry) -> bool| e.clone().filter(|e| p(e)).map(|e| e.byte_count).sum::<usize>() / 1000; format!("kB all {:4} unrep {:4} rep {:4} prop {:4} lag {:4} own {:?} oldest {:?}", self.lanes.iter().map(|l| l.count_unsettled_bytes(..)).sum::<usize>() / 1000, f(&|e| e.reported_at.is_none() && e.stage == Stage::Unproposed), f(&|e| e.reported_at.is_some() && e.stage == Stage::Unproposed), f(&|e| e.stage != Stage::Unproposed), e.clone().filter_map(|e| e.reported_at).min().map_or(0, |t| (context.now - t).as_millis()), self.get_lane(context.node).iter_unsettled().find(|e| e.reported_at.is_none()).map(|e| ((context.now - e.received_at).as_millis(), context.cluster.get_all_nodes() - e.holders)), e.clone().filter(|e| e.reported_at.is_some()).min_by_key(|e| e.reported_at).map(|e| (e.header.owner, e.stage == Stage::Unproposed))) } // DBG
     fn get_lane(&self, owner: NodeIndex) -> &Lane {
         &self.lanes[usize::from(owner)]
     }
@@ -113,8 +114,8 @@ impl Lanes {
                 return false;
             }
             let timeout = match owner == context.node
-                && !is_delayed
-                && context.now >= self.overloaded_until
+                && (!is_delayed || crate::knob!("OWND", 1) == 0.0)
+                && (context.now >= self.overloaded_until || crate::knob!("OVL", 1) == 0.0)
             {
                 true => DECISION_TIMEOUT,
                 false => OVERDUE_TIMEOUT,
@@ -132,11 +133,11 @@ impl Lanes {
             };
             lane.iter_unsettled().next().is_some_and(|entry| {
                 // A term's first certificate has its own timeout, since it may need a catch-up.
-                let is_starting = entry.stage != Stage::Unproposed
+                let is_starting = crate::knob!("STARTING", 1) > 0.0 && entry.stage != Stage::Unproposed
                     && (self.first_adoption_at)
                         .is_none_or(|time| !context.has_expired(time, RETRY_TIMEOUT));
                 (has_expired(entry, self.restarted_at, timeout) && !is_starting)
-                    || (has_built_proposals
+                    || (has_built_proposals && crate::knob!("EARLY", 1) > 0.0
                         && entry.stage == Stage::Unproposed
                         && has_expired(
                             entry,

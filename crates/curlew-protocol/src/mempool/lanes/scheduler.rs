@@ -65,7 +65,7 @@ impl Scheduler {
     /// The shares together hold `REQUEST_LIFETIME` of `bytes_per_second`.
     pub fn poll(&mut self, context: &Context, lanes: &[Lane], bytes_per_second: usize) {
         self.decided.remove_expired(context);
-        self.share_bytes = bytes_per_second * REQUEST_LIFETIME.as_secs() as usize / lanes.len();
+        self.share_bytes = bytes_per_second * crate::knob!("SHARE", 30) as usize / 10 / lanes.len();
         let entries = lanes.iter().flat_map(Lane::iter_unsettled);
         self.oldest_reported_at = entries.clone().filter_map(|entry| entry.reported_at).min();
         // A batch that a faulty owner has given to few nodes never settles.
@@ -93,6 +93,8 @@ impl Scheduler {
         let quorum = context.cluster.get_quorum();
         // With the faulty nodes' reports, `quorum - f` can be a quorum for another node, which times the batch.
         let min_holder_count = match self.lags_by(context, LAG_TIMEOUT) {
+            _ if crate::knob!("SCHED", 1) == 0.0 => 0,
+            _ if crate::knob!("SCHED", 1) == 2.0 => if self.unsettled_bytes < self.decided.get_sum() { 0 } else { quorum },
             true => quorum,
             false if self.unsettled_bytes < self.decided.get_sum() => 0,
             false => quorum - context.cluster.get_max_faulty_count(),
@@ -107,6 +109,7 @@ impl Scheduler {
                 .filter(|entry| {
                     entry.holders.len() >= min_holder_count
                         || lane.count_unsettled_bytes(..entry.header.position) == 0
+                        || (crate::knob!("MERGE", 0) > 0.0 && lane.count_unsettled_bytes(..entry.header.position) <= self.share_bytes)
                         || lane.count_unsettled_bytes(..) <= self.share_bytes
                 })
                 .map(|entry| entry.header.batch_id);

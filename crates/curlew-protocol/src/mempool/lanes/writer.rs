@@ -67,7 +67,7 @@ pub(super) fn iter_forwarder_candidates(
 
 /// While a lane is delayed, the cost of messages matters more than the wait for the next one.
 pub(super) fn stretch_interval(interval: Duration, is_delayed: bool) -> Duration {
-    interval.max(DELTA * u32::from(is_delayed))
+    interval.max(DELTA * u32::from(is_delayed && crate::knob!("STRETCH", 1) > 0.0))
 }
 
 impl LaneWriter {
@@ -87,6 +87,7 @@ impl LaneWriter {
         }
     }
 
+    pub fn debug(&self) -> String { format!("lw {:4} q {:4}+{:4}", self.window.get_byte_count() / 1000, self.late.len(), self.queued.len()) } // DBG
     pub fn add_requests(&mut self, requests: Vec<Request>, now: Duration) {
         (self.queued).extend(requests.into_iter().map(|request| (request, now)));
     }
@@ -234,7 +235,7 @@ impl LaneWriter {
                 .collect();
             let byte_count = batch.get_body().get_byte_count();
             let unsettled_bytes = lanes.get_lane(context.node).count_unsettled_bytes(..);
-            if unsettled_bytes + byte_count <= MAX_DIRECT_BYTES && !self.is_delayed(context) {
+            if crate::knob!("DIRECT", 1) > 0.0 && unsettled_bytes + byte_count <= MAX_DIRECT_BYTES && !self.is_delayed(context) {
                 (direct, forwarders) = (peers, NodeSet::default());
             } else if byte_count <= EFFICIENT_BATCH_BYTES {
                 direct |= (peers - forwarders) & context.get_proposer().into_iter().collect();

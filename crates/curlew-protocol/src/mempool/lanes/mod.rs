@@ -136,7 +136,7 @@ impl Lanes {
                 let is_starting = crate::knob!("STARTING", 1) > 0.0 && entry.stage != Stage::Unproposed
                     && (self.first_adoption_at)
                         .is_none_or(|time| !context.has_expired(time, RETRY_TIMEOUT));
-                (has_expired(entry, self.restarted_at, timeout) && !is_starting)
+                (has_expired(entry, self.restarted_at, if crate::knob!("V2", 0) > 0.0 { OVERDUE_TIMEOUT } else { timeout }) && !is_starting)
                     || (has_built_proposals && crate::knob!("EARLY", 1) > 0.0
                         && entry.stage == Stage::Unproposed
                         && has_expired(
@@ -456,7 +456,7 @@ impl Lanes {
     pub fn record_proposal(&mut self, batches: &[Batch], height: Height, now: Duration) {
         self.proposed_cost
             .add_amount(batches.iter().map(Batch::compute_cost).sum(), now);
-        if self.proposed_cost.get_sum() >= MAX_PROPOSAL_COST {
+        if self.proposed_cost.get_sum() >= crate::knob!("IDLE", MAX_PROPOSAL_COST) as usize {
             self.full_proposal_at = now;
         }
         if self.proposed_cost.get_sum() >= OVERLOAD_COST {

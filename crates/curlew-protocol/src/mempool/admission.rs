@@ -118,10 +118,11 @@ impl Admission {
     /// Releases the permit of a request that was decided at `now`.
     pub fn complete(&mut self, permit: AdmissionPermit, now: Duration) {
         self.peak_cost = self.peak_cost.max(self.undecided_cost);
-        self.decided_cost += permit.cost;
+        let weighted = permit.cost * if permit.cost > 750 { crate::knob!("LW", 1) as usize } else { 1 };
+        self.decided_cost += weighted;
         match self.decisions.back_mut() {
-            Some((time, cost)) if *time >= now => *cost += permit.cost,
-            _ => self.decisions.push_back((now, permit.cost)),
+            Some((time, cost)) if *time >= now => *cost += weighted,
+            _ => self.decisions.push_back((now, weighted)),
         }
         self.cancel(permit);
     }

@@ -78,7 +78,7 @@ impl LaneWriter {
             next_batch_at: Duration::ZERO,
             last_position: 0,
             unsettled: VecDeque::new(),
-            window: Window::new(DECISION_TIMEOUT, min_window_bytes),
+            window: Window::new(Duration::from_millis(crate::knob!("LT", 500) as u64), min_window_bytes),
             quorum_lacked_at: Duration::ZERO,
             delayed_at: None,
             next_header_at: Duration::ZERO,

@@ -84,3 +84,8 @@ and 24,936 updates failed. At full size these rules were not enough, and the win
 A forward interval of a quarter, at 120 simulated nodes, made the p99 18 ms worse for no cause that we found. Halving it together with the tick gained 8 ms, for 0.11 cores per node. Neither was adopted.
 
 Sending batches of 32 KiB ahead instead of 16 saves 0.6 cores (entry 1260). With it, three simulator tests of attacks failed, among them `keep_latency_promise_under_each_attack`, so it was not adopted, although we did not run them on its parent (`24e53f6`).
+
+## Result
+
+`4682225` had a p99 of 312, 317 and 294 ms, and its clients sent no copy. 0.4.0, run alternately on new seeds, had 551, 329 and 337 ms. Steal was at most 0.7%. The target of 255 ms is missed:
+nodes and clients still use 23 cores, and a shorter tick needs more.

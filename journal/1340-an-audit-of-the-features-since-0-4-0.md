@@ -49,3 +49,6 @@ No page said what lattice agreement is. [agreement.md](../docs/agreement.md), th
 - **Files as users save them:** 191 variants of CSV and JSON files with origins, a specification and a cluster file of format 3. Each gave the same result, the result of its deliberate change, or an error that names the cause.
 - **Gateways with origins** had no test that a prefix stays in every view when one of two sites withdraws it, or that a second gateway withdraws the route of a killed one. Both now pass.
 - **Fuzzing:** the `replica` target sent only small requests, so its faulty node used a lane only behind a cut. It now owns one, and reports another's.
+
+The schedule with origins left it to random writes whether any checked selection had a drained candidate, and one run failed its own assertion of that. It now begins with a stale and a drained candidate for each prefix,
+and waits for the reads that check them.

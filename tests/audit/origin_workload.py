@@ -7,6 +7,7 @@ import random
 from collections.abc import Coroutine, Mapping
 from contextlib import aclosing, suppress
 from dataclasses import asdict, replace
+from functools import partial
 from ipaddress import ip_address, ip_network
 from typing import Any
 
@@ -18,8 +19,8 @@ from audit.formats.receipt import parse_json_route
 from audit.formats.request import Request, Update
 from audit.formats.selection import Selector
 from audit.formats.table import Address, Prefix, Proof, Route
-from audit.history import CandidateRead, ControlRead, Matches, SelectionRead, get_time_us
-from audit.processes import kill_process, run_curlew, start_curlew
+from audit.history import CandidateRead, ControlRead, Matches, SelectionRead, Write, get_time_us
+from audit.processes import kill_process, run_curlew, start_curlew, wait_until
 from audit.rpc.views_pb2 import GetEntriesRequest
 from audit.sessions import SESSION_INTERVAL_S, Output, fetch_lookup
 from audit.settings import ALL_NODES, ALL_REGIONS, SEED
@@ -90,8 +91,6 @@ class OriginWorkload:
         candidates = GetEntriesRequest(prefixes=map(str, ORIGIN_PREFIXES))
         controls = GetEntriesRequest(prove_controls=True)
         return [
-            self._run_writer(),
-            self._run_flapping_lease(),
             self._run_proof_reader(CandidateRead, candidates, READ_INTERVAL_S),
             self._run_proof_reader(ControlRead, controls, SESSION_INTERVAL_S),
             *map(self._run_relay_reader, self._deployment.relays),
@@ -100,6 +99,38 @@ class OriginWorkload:
             self._run_renew_command(),
             self._run_python_client(),
         ]
+
+    def build_random_writers(self) -> list[Coroutine[None, None, None]]:
+        return [self._run_writer(), self._run_flapping_lease()]
+
+    async def write_inactive_candidates(self) -> None:
+        """Gives each prefix a usable, a stale and a drained candidate, as random writes may not."""
+        version, sign_request = next(self._versions), self._deployment.sign_request
+        updates = [Update(prefix, version, Route((NEXT_HOPS[0],))) for prefix in ORIGIN_PREFIXES]
+        names = ("default", "flapping", "python")
+        requests = [sign_request(updates, origin_id=ORIGIN_IDS[name]) for name in names]
+        drain = Drain(ORIGIN_IDS["python"], version, is_drained=True)
+        requests.append(sign_request([], control=drain))
+
+        async def is_committed(request: Request) -> bool:
+            return (await self._submit_request(request, "default")).status == "OK"
+
+        for request in requests:
+            await wait_until("a write of an origin", partial(is_committed, request))
+
+    async def wait_for_candidate_proofs(self) -> None:
+        """Waits until each node has proven the candidates in a view that was proposed after now."""
+        start_us = get_time_us()
+        await wait_until(
+            "a new proof of the candidates from each node",
+            lambda: {
+                read.node
+                for read in self._history.origin_reads
+                if isinstance(read, CandidateRead)
+                and read.status == "OK"
+                and HEADER.unpack_from(read.certificate)[4] > start_us
+            }.issuperset(ALL_NODES),
+        )
 
     def _generate_route(self) -> Route | None:
         metric, count = self._random.randrange(2), self._random.randint(1, 3)
@@ -128,7 +159,7 @@ class OriginWorkload:
         renewal = Renewal(ORIGIN_IDS[name], self._lease_clock_ms)
         return self._deployment.sign_request([], control=renewal)
 
-    def _submit_request(self, request: Request, name: str) -> Coroutine[None, None, None]:
+    def _submit_request(self, request: Request, name: str) -> Coroutine[None, None, Write]:
         node = self._random.choice(ALL_NODES)
         return self._workload.submit_request(node, request, is_authorized=name != "foreign")
 

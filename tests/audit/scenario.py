@@ -403,7 +403,14 @@ class Scenario:
 
     async def start_origins(self) -> None:
         await self.change_epoch(collects_tombstones=False, edit_plan=add_origins)
-        self._start_clients(OriginWorkload(self.deployment, self._workload).build_clients())
+        origins = OriginWorkload(self.deployment, self._workload)
+        self._start_clients(origins.build_clients())
+        await origins.write_inactive_candidates()
+        # The checker judges a selection only between two proofs of the same candidates.
+        await origins.wait_for_candidate_proofs()
+        await self.wait_for_sessions({"selecting-python"})
+        await origins.wait_for_candidate_proofs()
+        self._start_clients(origins.build_random_writers())
         await self.wait_for_sessions({"selecting-watch", "selecting-python"})
 
     async def change_epoch(

@@ -144,11 +144,12 @@ class Workload:
             )
         call.end_us = get_time_us()
 
-    async def submit_request(self, node: int, request: Request, *, is_authorized: bool) -> None:
+    async def submit_request(self, node: int, request: Request, *, is_authorized: bool) -> Write:
         message = SubmitRequest(request=request.encode(), escalate=self._random.random() < 0.1)
         write = Write(node=node, records=request.build_records(), is_authorized=is_authorized)
         self._history.writes.append(write)
         await self.record_reply(write, self.connections[node].submit(message))
+        return write
 
     async def _run_writer(self, node: int) -> None:
         permits = asyncio.Semaphore(MAX_PENDING_WRITE_COUNT)

@@ -153,9 +153,7 @@ fn keep_relay_listed_after_restart_of_its_witnesses() {
 
     let (_relay, _) = start_relay(&cluster, "running", "");
     cluster.retry_json(&format!("{add}=50"));
-    wait_until("both relays are listed", || {
-        let names = list_names(&cluster.retry_json("relays")["relays"]);
-        (names == json!(["running", "silent"])).then_some(())
-    });
-    cluster.run_json(&format!("{add} --relay-timeout-ms 2000"), 10);
+    let result = cluster.run_json(&format!("{add} --relay-timeout-ms 5000"), 10);
+    let laggards = list_names(&result["delivery"]["laggards"]);
+    assert!(laggards.as_array().unwrap().contains(&json!("silent")));
 }

@@ -53,3 +53,4 @@ On a saturated node, relays thus get a view 150 ms later, and the commits get th
 The interval implies that the threads waited as long as they ran. Probably a send over loopback wakes its receiver on the same core, which preempts the low-priority sender. With 1,000 subscribers of large routes the p99 stayed at 163 to 183 ms.
 
 The interval is now also at most six times the mean time from a release until a waiting subscriber runs. In single runs on a shared machine, that gave a p50 of 31 ms at a load average of 20, and still 0.11 cores on saturated cores.
+On 32 idle cores without steal, three alternating runs gave a p50 of 11.5 to 12.2 ms and a p99 of 22 to 24 ms with 0.61 cores, against 62 to 68 and 132 to 142 ms without that bound.

@@ -39,3 +39,8 @@ After the first of each command, the kernel forwarded all 500,000 prefixes to th
 
 A run of `0cb5ed8f` with two trials kept every limit too, with drains of up to 862 ms at a load average above 250. After its second heal, traffic returned within 470 ms, so no hold-down applied.
 I did not find out why. The cut ended just after the expiry, so the gateway may have renewed before it saw that.
+
+## Peak without origins
+
+`7fc4050` against `ae77c23`, which adds origins, in three alternating pairs on 16 nodes. The first pair, under 0.5% steal, had a p99 of 353 and 352 ms, and 17.1 cores each.
+The others had 7 to 36% steal and decide nothing: 9,200 and 2,034 ms before, and 1,702 and 705 ms after.

@@ -52,3 +52,4 @@ No page said what lattice agreement is. [agreement.md](../docs/agreement.md), th
 
 The schedule with origins left it to random writes whether any checked selection had a drained candidate, and one run failed its own assertion of that. It now begins with a stale and a drained candidate for each prefix,
 and waits for the reads that check them.
+A second reader noted the cost: that beginning alone now satisfies the assertion, which therefore no longer shows that an expired lease or a random drain was checked.

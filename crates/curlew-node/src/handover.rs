@@ -6,7 +6,7 @@
 use std::io;
 use std::sync::Arc;
 
-use curlew_protocol::{Deficits, DurableState, EpochChange, LogRecord, RateLimitState};
+use curlew_protocol::{DurableState, EpochChange, LogRecord, NegativeBalances, RateLimitState};
 use curlew_storage::Disk;
 use curlew_table::{Collection, Delta, PreparedCollection, Table};
 use curlew_types::frame::{FileFormat, Framing, HeaderError};
@@ -181,7 +181,8 @@ impl Handover {
             is_lost,
         };
         let state = DurableState {
-            rate_limits: self.convert_deficits(cluster, sealed_table.as_ref().unwrap_or(&table)),
+            rate_limits: self
+                .convert_negative_balances(cluster, sealed_table.as_ref().unwrap_or(&table)),
             previous_view: (self.decided.get_view().or(self.previous_view.as_ref()))
                 .filter(|_| !self.is_lost)
                 .cloned(),
@@ -196,20 +197,20 @@ impl Handover {
         )
     }
 
-    /// Adds the pending requests that the seal has decided to the deficits. `table` is its result,
+    /// Adds the pending requests that the seal has decided to the negative balances. `table` is its result,
     /// before any collection of tombstones.
     fn charge_pending(&self, cluster: &Cluster, table: &Table) -> RateLimitState {
         let mut state = self.rate_limits.clone();
         if let Some(view) = self
             .decided
             .get_view()
-            .filter(|_| state.deficits.is_empty())
+            .filter(|_| state.negative_balances.is_empty())
         {
             state.unix_us = state
                 .unix_us
                 .max(view.get_certificate().get_header().timestamp_us);
         }
-        let mut update_counts = Deficits::new();
+        let mut update_counts = NegativeBalances::new();
         for request in &self.pending {
             if let Author::Operator(id) = request.get_author()
                 && request.is_dominated_by(table)
@@ -223,25 +224,26 @@ impl Handover {
             if let Some(operator) = cluster.get_operator(id)
                 && update_count / 2 > operator.max_updates_per_second
             {
-                let deficit = state.deficits.entry(id).or_default();
-                *deficit = deficit.saturating_add(update_count - operator.max_updates_per_second);
+                let missing_count = state.negative_balances.entry(id).or_default();
+                *missing_count =
+                    missing_count.saturating_add(update_count - operator.max_updates_per_second);
             }
         }
         state
     }
 
-    /// Scales the deficits so that a lower rate in `cluster` lengthens none. A node that was down
+    /// Scales the negative balances so that a lower rate in `cluster` lengthens none. A node that was down
     /// cannot tell how much of one had drained before the epoch began.
-    fn convert_deficits(&self, cluster: &Cluster, table: &Table) -> RateLimitState {
+    fn convert_negative_balances(&self, cluster: &Cluster, table: &Table) -> RateLimitState {
         let previous = cluster.select_epoch(self.cluster_hash);
         let mut state = self.charge_pending(previous, table);
-        for (id, deficit) in &mut state.deficits {
+        for (id, missing_count) in &mut state.negative_balances {
             let rates = [previous, cluster]
                 .map(|cluster| Some(u64::from(cluster.get_operator(*id)?.max_updates_per_second)));
             if let [Some(previous_rate), Some(rate)] = rates
                 && rate < previous_rate
             {
-                *deficit = (u64::from(*deficit) * rate / previous_rate) as u32;
+                *missing_count = (u64::from(*missing_count) * rate / previous_rate) as u32;
             }
         }
         state

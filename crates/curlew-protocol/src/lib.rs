@@ -33,7 +33,7 @@ mod voting_ability;
 
 use curlew_safety::IdMap;
 pub use curlew_safety::{
-    Checkpoint, Decided, Deficits, DurableState, EpochChange, LogRecord, LoggedChange,
+    Checkpoint, Decided, DurableState, EpochChange, LogRecord, LoggedChange, NegativeBalances,
     RateLimitState, Recovery, RecoveryError, Role,
 };
 pub use interface::{

@@ -12,7 +12,7 @@ use crate::{BatchBody, BatchId, MAX_BATCH_BYTES};
 pub struct Batch(Arc<(BatchBody, Vec<Request>)>);
 
 impl Batch {
-    /// Avoids the copy and the hash of [`Self::seal`]. Panics unless `body` encodes `requests`.
+    /// Avoids the copy and the hash of [`Self::build`]. Panics unless `body` encodes `requests`.
     pub fn from_parts(body: BatchBody, requests: Vec<Request>) -> Self {
         assert!(
             body.is_encoding_of(&requests),
@@ -22,32 +22,34 @@ impl Batch {
     }
 
     /// `requests` must be one request, or fit [`MAX_BATCH_BYTES`].
-    pub fn seal(requests: Vec<Request>) -> Self {
+    pub fn build(requests: Vec<Request>) -> Self {
         let body = BatchBody::encode(requests.iter().map(|request| &**request));
         Self(Arc::new((body, requests)))
     }
 
     /// Splits `requests` into batches within the size limit, in order.
-    pub fn iter_sealed(requests: impl IntoIterator<Item = Request>) -> impl Iterator<Item = Self> {
-        Self::iter_sealed_within(requests, MAX_BATCH_BYTES)
+    pub fn split_requests(
+        requests: impl IntoIterator<Item = Request>,
+    ) -> impl Iterator<Item = Self> {
+        Self::split_within(requests, MAX_BATCH_BYTES)
     }
 
     /// `max_bytes` is at most [`MAX_BATCH_BYTES`].
-    pub fn iter_sealed_within(
+    pub fn split_within(
         requests: impl IntoIterator<Item = Request>,
         max_bytes: usize,
     ) -> impl Iterator<Item = Self> {
         let mut requests = requests.into_iter().peekable();
         std::iter::from_fn(move || {
-            let mut sealed = vec![requests.next()?];
-            let mut byte_count = BatchBody::measure_request(&sealed[0]);
-            sealed.extend(std::iter::from_fn(|| {
+            let mut members = vec![requests.next()?];
+            let mut byte_count = BatchBody::measure_request(&members[0]);
+            members.extend(std::iter::from_fn(|| {
                 requests.next_if(|request| {
                     byte_count += BatchBody::measure_request(request);
                     byte_count <= max_bytes
                 })
             }));
-            Some(Self::seal(sealed))
+            Some(Self::build(members))
         })
     }
 
@@ -82,17 +84,17 @@ mod tests {
         let request = sign_withdrawal(1);
         let max_count = MAX_BATCH_BYTES / BatchBody::measure_request(&request);
         let requests = vec![request; max_count + 1];
-        let counts: Vec<_> = Batch::iter_sealed(requests.clone())
+        let counts: Vec<_> = Batch::split_requests(requests.clone())
             .map(|batch| batch.get_body().decode().unwrap().len())
             .collect();
         assert_eq!(counts, [max_count, 1]);
-        assert!(Batch::seal(requests).get_body().decode().is_err());
+        assert!(Batch::build(requests).get_body().decode().is_err());
     }
 
     #[test]
     #[should_panic(expected = "body must be the encoding of requests")]
     fn refuse_body_of_other_requests() {
-        let body = Batch::seal(vec![sign_withdrawal(1)]).get_body().clone();
+        let body = Batch::build(vec![sign_withdrawal(1)]).get_body().clone();
         Batch::from_parts(body, vec![sign_withdrawal(2)]);
     }
 }

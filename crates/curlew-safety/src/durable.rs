@@ -47,13 +47,13 @@ pub enum LogRecord {
 }
 
 /// The operators that are more than a second over their rate limit, and by how many updates.
-pub type Deficits = BTreeMap<OperatorId, u32>;
+pub type NegativeBalances = BTreeMap<OperatorId, u32>;
 
-/// The deficits at the wall-clock time `unix_us`.
+/// The negative balances at the wall-clock time `unix_us`.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct RateLimitState {
     pub unix_us: u64,
-    pub deficits: Deficits,
+    pub negative_balances: NegativeBalances,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

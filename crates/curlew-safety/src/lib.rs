@@ -32,7 +32,7 @@ pub use self::certificates::Certificates;
 pub use self::chain::{BuiltProposal, ProposalChain};
 pub use self::context::Context;
 pub use self::durable::{
-    Checkpoint, Decided, Deficits, DurableState, EpochChange, LogRecord, LoggedChange,
+    Checkpoint, Decided, DurableState, EpochChange, LogRecord, LoggedChange, NegativeBalances,
     RateLimitState,
 };
 use self::fence::Fence;
@@ -76,7 +76,7 @@ impl Safety {
             probes: Probes::new(context.cluster.get_node_count()),
             acceptor: Acceptor::new(
                 state.decided,
-                Batch::iter_sealed(state.pending).collect(),
+                Batch::split_requests(state.pending).collect(),
                 state.signed_height,
             ),
             fence: Fence::new(context.node, state.is_lost, disk_height, context.now),

@@ -34,7 +34,7 @@ impl TokenBucket {
     }
 
     /// Returns by how many tokens the balance is below zero.
-    pub fn get_deficit(&self, now: Duration) -> u32 {
+    pub fn get_missing_token_count(&self, now: Duration) -> u32 {
         -self.get_balance(now) as u32
     }
 

@@ -103,7 +103,7 @@ impl Forwarder {
         let proposed = requests.extract_if(.., |request| !tracker.is_unproposed(request));
         let sent_at = context.now;
         (self.proposed)
-            .extend(Batch::iter_sealed(proposed).map(|batch| Forward { batch, sent_at }));
+            .extend(Batch::split_requests(proposed).map(|batch| Forward { batch, sent_at }));
         if may_forward && !context.backlogged_peers.contains(proposer) {
             let is_small = |request: &mut Request| {
                 BatchBody::measure_request(request) <= EFFICIENT_BATCH_BYTES
@@ -111,7 +111,7 @@ impl Forwarder {
             let uncongested = (peers - context.backlogged_peers) | NodeSet::from_node(context.node);
             let to = (NodeSet::from_iter(context.get_standby()) & uncongested)
                 | NodeSet::from_node(proposer);
-            for batch in Batch::iter_sealed(requests.extract_if(.., is_small)) {
+            for batch in Batch::split_requests(requests.extract_if(.., is_small)) {
                 (self.small).add_amount(batch.get_body().get_byte_count(), sent_at);
                 (context.outbox).multicast(to, Message::Forward(batch.get_body().clone()));
                 self.unproposed.push_back(Forward { batch, sent_at });

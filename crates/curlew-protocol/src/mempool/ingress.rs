@@ -169,7 +169,7 @@ impl Ingress {
             .look_up_unproposed(safety.get_chain(), now, |entry| {
                 capacity.check_request(&entry.request).is_err()
                     || (context.has_expired(entry.added_at, LAG_TIMEOUT)
-                        && rate_limits.is_in_debt(entry.request.get_author(), now))
+                        && rate_limits.has_negative_balance(entry.request.get_author(), now))
             })
         {
             let refusal = if let Err(refusal) = capacity.check_request(&entry.request) {

@@ -18,7 +18,7 @@ impl Mempool {
         let queued_bytes = self.queue.get_byte_count() + self.verifier.get_queue_bytes();
         self.throttle.is_blocked(source, context.now)
             || (self.throttle.is_busy(source, context.now)
-                && self.intake.is_window_nearly_full(queued_bytes))
+                && self.proposal_queue.is_window_nearly_full(queued_bytes))
     }
 
     pub(super) fn handle_forward(&mut self, context: &Context, sender: NodeIndex, body: BatchBody) {
@@ -93,7 +93,7 @@ impl Mempool {
             // While certificates form without the sender, its batches can wait. A stall ends an honest
             // sender's block, since its windows close and nacks are then not charged.
             if self.throttle.is_blocked(sender, context.now)
-                || (self.must_wait(context, sender) && !self.intake.is_stalled(context))
+                || (self.must_wait(context, sender) && !self.proposal_queue.is_stalled(context))
             {
                 return Ok(());
             }

@@ -8,9 +8,9 @@ mod boot_requests;
 mod capacity;
 mod forwarder;
 mod ingress;
-mod intake;
 mod lanes;
 mod messages;
+mod proposal_queue;
 mod proposing;
 mod queue;
 mod rate_limits;
@@ -33,11 +33,11 @@ use self::boot_requests::{BootRequests, get_max_boot_height};
 use self::capacity::Capacity;
 use self::forwarder::Forwarder;
 use self::ingress::Ingress;
-use self::intake::{Intake, Limits};
 use self::lanes::{LaneWriter, Lanes, Stage};
+use self::proposal_queue::{Limits, ProposalQueue};
 use self::proposing::ForwardCopies;
 use self::queue::VerificationQueue;
-pub(crate) use self::rate_limits::DeficitReport;
+pub(crate) use self::rate_limits::BalanceReport;
 use self::rate_limits::RateLimits;
 use self::retrieval::Retrieval;
 pub(crate) use self::store::{BatchStore, Unusable};
@@ -59,7 +59,7 @@ const PROPOSED_ID_COUNT: usize = 14_000;
 pub(crate) struct Mempool {
     store: BatchStore,
     /// Empty unless this node is the proposer.
-    intake: Intake,
+    proposal_queue: ProposalQueue,
     lanes: Lanes,
     rate_limits: RateLimits,
     /// This node is the proposer of a term that it entered since it started.
@@ -94,7 +94,7 @@ impl Mempool {
     pub fn new(cluster: &Cluster) -> Self {
         Self {
             store: BatchStore::default(),
-            intake: Intake::default(),
+            proposal_queue: ProposalQueue::default(),
             lanes: Lanes::new(cluster),
             rate_limits: RateLimits::new(cluster),
             is_proposing: false,
@@ -183,13 +183,13 @@ impl Mempool {
         }
     }
 
-    /// `obstacle` says why this node cannot get any request decided.
+    /// `unavailable_reason` says why this node cannot get any request decided.
     pub fn submit_requests(
         &mut self,
         context: &mut Context,
         safety: &Safety,
         requests: Vec<Request>,
-        obstacle: Option<String>,
+        unavailable_reason: Option<String>,
     ) {
         self.verifier.cache_requests(&requests);
         let admitted = (self.ingress).submit_requests(
@@ -198,7 +198,7 @@ impl Mempool {
             &self.rate_limits,
             &self.proposed_heights,
             requests,
-            obstacle,
+            unavailable_reason,
         );
         self.forwarder.add_requests(admitted);
     }
@@ -229,7 +229,7 @@ impl Mempool {
         self.rate_limits.persist_state(context);
     }
 
-    pub fn record_deficits(&mut self, peer: NodeIndex, report: DeficitReport) {
+    pub fn record_negative_balances(&mut self, peer: NodeIndex, report: BalanceReport) {
         self.rate_limits.record_report(peer, report);
     }
 
@@ -241,14 +241,14 @@ impl Mempool {
     /// request is sent to it.
     pub fn enter_term(&mut self, context: &mut Context, safety: &Safety) {
         self.is_proposing = context.get_proposer() == Some(context.node);
-        self.intake = Intake::default();
+        self.proposal_queue = ProposalQueue::default();
         self.bypassed_since = None;
         if self.is_proposing {
             self.has_proposed_since_adoption = true;
-            self.intake.restart(safety, context.now);
+            self.proposal_queue.restart(safety, context.now);
         }
         if !context.backlogged_peers.is_empty() {
-            self.intake.record_congestion(context.now);
+            self.proposal_queue.record_congestion(context.now);
         }
         self.retrieval = Retrieval::new(&context.cluster);
         self.queue = VerificationQueue::default();
@@ -274,7 +274,7 @@ impl Mempool {
         }
         tracker.record_proposal(&lane_batches, height);
         self.forwarder.record_lane_batches(tracker, now);
-        self.intake.tracker.record_proposal(batches, height);
+        self.proposal_queue.tracker.record_proposal(batches, height);
         self.lanes.record_proposal(batches, height, now);
     }
 
@@ -282,7 +282,7 @@ impl Mempool {
     pub fn forget_proposals(&mut self) {
         self.proposed_heights = RecentIds::new(PROPOSED_ID_COUNT);
         self.ingress.tracker.forget_proposals();
-        self.intake.tracker.forget_proposals();
+        self.proposal_queue.tracker.forget_proposals();
         self.lanes.forget_proposals();
     }
 
@@ -297,7 +297,8 @@ impl Mempool {
         self.has_proposed_since_adoption = false;
         self.store.record_adoption(context.now);
         self.ingress.answer_decided(context, safety);
-        self.intake.remove_decided(context, safety.get_chain());
+        self.proposal_queue
+            .remove_decided(context, safety.get_chain());
         (self.lanes).record_adoption(context, safety.get_decided().get_height());
         if let Change::Requests(requests) = change {
             self.rate_limits.charge_decided(context, requests, previous);
@@ -326,24 +327,24 @@ impl Mempool {
         self.ingress.poll(context, safety, &self.rate_limits);
         self.poll_lanes(context, chain, links);
         self.poll_windows(context, chain, links, has_quorum);
-        (self.intake.tracker).look_up_unproposed(chain, now, |_| false);
+        (self.proposal_queue.tracker).look_up_unproposed(chain, now, |_| false);
         // A flood would keep the proposer's window full. Without one, a smaller window would only fill the lanes.
         if self.throttle.has_busy_source(now)
             && self
                 .lanes
                 .lags_by(context, DECISION_TIMEOUT + RETRY_TIMEOUT)
         {
-            self.intake.record_congestion(now);
+            self.proposal_queue.record_congestion(now);
         }
-        self.intake.remove_decided(context, chain);
-        (self.intake).update_window(context, self.decided_rate.get_bytes_per_second());
+        self.proposal_queue.remove_decided(context, chain);
+        (self.proposal_queue).update_window(context, self.decided_rate.get_bytes_per_second());
         let is_late = self.lanes.lags_by(context, LAG_TIMEOUT)
-            || (self.intake.tracker.iter().next())
+            || (self.proposal_queue.tracker.iter().next())
                 .is_some_and(|entry| context.has_expired(entry.added_at, LAG_TIMEOUT));
         self.throttle.poll(is_late, now);
         let boot_requests = self.boot_requests.poll(context, chain);
         if self.is_proposing {
-            (self.intake).add_requests(&boot_requests, Limits::default(), now);
+            (self.proposal_queue).add_requests(&boot_requests, Limits::default(), now);
         }
         self.retrieval.remove_expired(context);
         self.store.remove_expired(context);
@@ -355,7 +356,8 @@ impl Mempool {
         let (decided, tip, now) = (chain.get_base_table(), chain.get_tip_table(), context.now);
         let capacities = [decided, tip].map(|table| Capacity::new(context, table));
         let is_dropped = |request: &Request, capacity: &Capacity| {
-            self.rate_limits.is_in_debt(request.get_author(), now)
+            self.rate_limits
+                .has_negative_balance(request.get_author(), now)
                 || capacity.check_request(request).is_err()
         };
         let is_proposed =
@@ -412,7 +414,7 @@ impl Mempool {
         let may_start_job = self.queue.get_byte_count() > 0
             && self.verifier.has_free_job(Source::Queue)
             && !(self
-                .intake
+                .proposal_queue
                 .get_open_classes(context, self.verifier.get_queue_bytes()))
             .is_empty();
         let deadlines = [
@@ -462,7 +464,7 @@ impl Mempool {
             };
             for batch in self.lanes.take_reported(&self.store) {
                 let decided = chain.get_base_table();
-                (self.intake).add_reported_batch(batch, decided, &mut limits, context.now);
+                (self.proposal_queue).add_reported_batch(batch, decided, &mut limits, context.now);
             }
         }
         self.start_jobs(context, chain.get_base_table());
@@ -483,7 +485,8 @@ impl Mempool {
                 || self.queue.get_byte_count() >= EFFICIENT_BATCH_BYTES)
         {
             self.next_queue_job_at = context.now + VERIFICATION_INTERVAL;
-            let classes = (self.intake).get_open_classes(context, verifier.get_queue_bytes());
+            let classes =
+                (self.proposal_queue).get_open_classes(context, verifier.get_queue_bytes());
             if !verifier.start_job(context, decided, Source::Queue, |context| {
                 self.queue.pop_batch(context, classes)
             }) {
@@ -492,7 +495,7 @@ impl Mempool {
         }
     }
 
-    /// Returns the peers whose batches have added requests to the intake.
+    /// Returns the peers whose batches have added requests to the proposal queue.
     pub fn handle_verified(
         &mut self,
         context: &mut Context,
@@ -506,7 +509,9 @@ impl Mempool {
                 let source = match origin {
                     Origin::Lane(owner) => owner,
                     Origin::Forwarded(peer) => Some(peer),
-                    Origin::Nacked(peer) => (!self.intake.is_stalled(context)).then_some(peer),
+                    Origin::Nacked(peer) => {
+                        (!self.proposal_queue.is_stalled(context)).then_some(peer)
+                    }
                     Origin::Proposed => None,
                 };
                 self.throttle
@@ -523,7 +528,8 @@ impl Mempool {
                     (peer, Limits { rates, capacity })
                 }
                 Origin::Nacked(peer) => {
-                    let rates = (!self.intake.is_stalled(context)).then_some(&self.rate_limits);
+                    let rates =
+                        (!self.proposal_queue.is_stalled(context)).then_some(&self.rate_limits);
                     let capacity = None;
                     (peer, Limits { rates, capacity })
                 }
@@ -532,7 +538,10 @@ impl Mempool {
                 Ok(batch) => {
                     let requests = (batch.get_requests().iter())
                         .filter(|request| request.is_allowed_at(max_boot_height));
-                    if self.is_proposing && self.intake.add_requests(requests, limits, context.now)
+                    if self.is_proposing
+                        && self
+                            .proposal_queue
+                            .add_requests(requests, limits, context.now)
                     {
                         sources.insert(peer);
                     }

@@ -7,7 +7,7 @@ use curlew_safety::{Batch, ProposalChain, Safety};
 use curlew_types::NodeIndex;
 
 use super::Mempool;
-use super::intake::Intake;
+use super::proposal_queue::ProposalQueue;
 use super::queue::VerificationQueue;
 use crate::context::Context;
 use crate::message::BatchBody;
@@ -39,26 +39,29 @@ impl ForwardCopies {
 impl Mempool {
     /// Returns whether the next proposal has requests, and whether it is full.
     pub fn get_proposal_state(&self) -> (bool, bool) {
-        (self.intake.has_requests(), self.intake.is_proposal_full())
+        (
+            self.proposal_queue.has_requests(),
+            self.proposal_queue.is_proposal_full(),
+        )
     }
 
     /// Returns the batches to send ahead of their proposal.
     pub fn take_unsent(&mut self) -> Vec<Batch> {
-        self.intake.take_unsent()
+        self.proposal_queue.take_unsent()
     }
 
     pub fn take_proposal(&mut self) -> Vec<Batch> {
-        self.intake.take_proposal()
+        self.proposal_queue.take_proposal()
     }
 
     /// Makes the next proposal start again from the decided view.
     pub fn restart_proposals(&mut self, safety: &Safety, now: Duration) {
-        self.intake.restart(safety, now);
+        self.proposal_queue.restart(safety, now);
     }
 
     /// Records that the links cannot carry the proposer's own batches.
     pub fn record_congestion(&mut self, now: Duration) {
-        self.intake.record_congestion(now);
+        self.proposal_queue.record_congestion(now);
     }
 
     /// Records a takeover within the term. If this node has taken over, `last_proposal_at` is the
@@ -71,11 +74,12 @@ impl Mempool {
     ) {
         let copies = std::mem::take(&mut self.forward_copies).copies;
         self.is_proposing = last_proposal_at.is_some();
-        (self.intake, self.queue) = (Intake::default(), VerificationQueue::default());
+        (self.proposal_queue, self.queue) =
+            (ProposalQueue::default(), VerificationQueue::default());
         self.forwarder.restart_timers(context.now);
         self.lanes.change_proposer(context);
         if let Some(last_proposal_at) = last_proposal_at {
-            self.intake.continue_chain(chain, context.now);
+            self.proposal_queue.continue_chain(chain, context.now);
             for (time, sender, body) in copies {
                 if time + VERIFICATION_MARGIN >= last_proposal_at {
                     self.handle_forward(context, sender, body);

@@ -354,7 +354,7 @@ mod tests {
     #[test]
     fn store_body_from_other_region_only_while_proposal_names_it() {
         let (mut store, mut context) = (BatchStore::default(), build_context(0));
-        let batch = Batch::seal(vec![sign_withdrawal(1)]);
+        let batch = Batch::build(vec![sign_withdrawal(1)]);
         let (id, body) = (batch.get_id(), batch.get_body());
         assert!(!store.receive_body(&context, 1, body, true));
         assert!(store.name_batch(id, context.now));

@@ -165,7 +165,7 @@ mod tests {
 
     /// Returns a batch of one operator's requests.
     fn build_batch(versions: std::ops::Range<usize>) -> Batch {
-        Batch::seal(Vec::from_iter(
+        Batch::build(Vec::from_iter(
             versions.map(|version| sign_withdrawal(version as u64)),
         ))
     }

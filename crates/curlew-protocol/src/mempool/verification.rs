@@ -229,7 +229,7 @@ impl VerificationJob {
                 Ok(if requests.len() == request_count {
                     Batch::from_parts(body.clone(), requests)
                 } else {
-                    Batch::seal(requests)
+                    Batch::build(requests)
                 })
             };
             (origin.clone(), body.get_id(), build_batch())

@@ -16,7 +16,7 @@ use curlew_types::{
 
 pub use self::envelope::Envelope;
 pub use self::lane::{LaneFetch, LaneHeader, LaneRange, LaneReport, MAX_LANE_LENGTH};
-use crate::Deficits;
+use crate::NegativeBalances;
 use crate::Role;
 use crate::interface::Priority;
 
@@ -135,7 +135,7 @@ pub struct Heartbeat {
     /// The sender's disk hangs or it is far behind, so it cannot vote at all, whichever node proposes.
     pub is_blocked: bool,
     /// Empty unless the heartbeat echoes a probe, which dates it.
-    pub deficits: Deficits,
+    pub negative_balances: NegativeBalances,
 }
 
 /// The part of a heartbeat that describes the sender's links.

@@ -4,7 +4,7 @@ use curlew_types::{Certificate, Height, NodeIndex, NodeSet};
 
 use super::Replica;
 use crate::links::Delivery;
-use crate::mempool::DeficitReport;
+use crate::mempool::BalanceReport;
 use crate::message::{Heartbeat, Message};
 use crate::misbehavior::{Misbehavior, check_format};
 
@@ -164,8 +164,9 @@ impl Replica {
                 role: safety.get_role(),
                 non_voting_reason,
                 is_blocked: self.is_blocked,
-                deficits: (echo.map(|_| self.mempool.get_rate_limit_state(context).deficits))
-                    .unwrap_or_default(),
+                negative_balances: (echo
+                    .map(|_| self.mempool.get_rate_limit_state(context).negative_balances))
+                .unwrap_or_default(),
             };
             if let Some(probe) = heartbeat.link.probe
                 && safety.needs_reports(context.now)
@@ -189,16 +190,16 @@ impl Replica {
             heartbeat.term_votes.len() as u64
                 <= curlew_types::Candidates::get_period(&context.cluster)
                 && heartbeat.link.round_trips_ms.len() <= context.cluster.get_region_count()
-                && heartbeat.deficits.len() <= context.cluster.get_file().operators.len(),
-            "a heartbeat has too many term_votes, round_trips_ms or deficits",
+                && heartbeat.negative_balances.len() <= context.cluster.get_file().operators.len(),
+            "a heartbeat has too many term_votes, round_trips_ms or negative_balances",
         )?;
         if let Some(probed_at) = links.handle_heartbeat(context, peer, &heartbeat) {
-            let report = DeficitReport {
+            let report = BalanceReport {
                 height: heartbeat.height,
                 probed_at,
-                deficits: heartbeat.deficits,
+                negative_balances: heartbeat.negative_balances,
             };
-            self.mempool.record_deficits(peer, report);
+            self.mempool.record_negative_balances(peer, report);
             (self.pacemaker).set_quorum_round_trip(links.measure_quorum_round_trip());
         }
         self.catch_up

@@ -3,7 +3,6 @@
 mod aggregators;
 mod attacks;
 mod cuts;
-mod deficits;
 mod failures;
 mod forwarding;
 mod lane_forks;
@@ -12,6 +11,7 @@ mod latency_promise;
 mod leases;
 mod load;
 mod narrow_links;
+mod negative_balances;
 mod peer_states;
 mod rate_limits;
 mod reinstallation;

@@ -226,7 +226,7 @@ impl LaneWriter {
                 return;
             }
             context.counters.announced_request_count += requests.len() as u64;
-            let (batch, position) = (Batch::seal(requests), self.last_position.saturating_add(1));
+            let (batch, position) = (Batch::build(requests), self.last_position.saturating_add(1));
             let header = sign_header(context, position, self.get_base(), batch.get_id());
             let mut direct = context.get_region_peers();
             let mut forwarders: NodeSet = (0..context.cluster.get_region_count())

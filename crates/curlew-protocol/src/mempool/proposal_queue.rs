@@ -1,6 +1,6 @@
 //! The proposer's requests, from their verification until they are decided.
 //!
-//! A lane's batch is proposed by its id. The proposer seals forwarded and nacked requests into batches
+//! A lane's batch is proposed by its id. The proposer collects forwarded and nacked requests into batches
 //! of its own, so voters get each once, and in a few large batches.
 
 use std::collections::VecDeque;
@@ -34,17 +34,17 @@ pub(super) struct Limits<'a> {
     pub capacity: Option<Capacity<'a>>,
 }
 
-pub(crate) struct Intake {
+pub(crate) struct ProposalQueue {
     /// Each request, with the bytes that it takes in the window.
     pub(super) tracker: RequestTracker<usize>,
-    unsealed: Vec<Request>,
-    unsealed_bytes: usize,
-    /// Sealed and not yet proposed, each with the cost that it counts for in a proposal.
-    sealed: VecDeque<(Batch, usize)>,
+    unbatched: Vec<Request>,
+    unbatched_bytes: usize,
+    /// Not yet proposed, each with the cost that it counts for in a proposal.
+    own_batches: VecDeque<(Batch, usize)>,
     /// The lanes' batches that are not yet proposed, by owner and with their costs as sizes. So a lane
     /// with a backlog delays no other.
     reported: FairQueue<NodeIndex, Batch>,
-    /// Those of `sealed` that are to be sent ahead.
+    /// Those of `own_batches` that are to be sent ahead.
     unsent: Vec<Batch>,
     /// Bounds the requests that this node sends to the voters itself, until they are decided.
     window: Window,
@@ -52,13 +52,13 @@ pub(crate) struct Intake {
     decided_at: Option<Duration>,
 }
 
-impl Default for Intake {
+impl Default for ProposalQueue {
     fn default() -> Self {
         Self {
             tracker: RequestTracker::default(),
-            unsealed: Vec::new(),
-            unsealed_bytes: 0,
-            sealed: VecDeque::new(),
+            unbatched: Vec::new(),
+            unbatched_bytes: 0,
+            own_batches: VecDeque::new(),
             reported: FairQueue::default(),
             unsent: Vec::new(),
             window: Window::new(LAG_TIMEOUT, MIN_WINDOW_BYTES),
@@ -68,7 +68,7 @@ impl Default for Intake {
     }
 }
 
-impl Intake {
+impl ProposalQueue {
     /// Returns the classes of batches that may be verified now. While no certificate forms, nacked
     /// batches pass the window, since the next one may depend on them.
     pub(super) fn get_open_classes(
@@ -99,11 +99,11 @@ impl Intake {
     }
 
     pub fn has_requests(&self) -> bool {
-        !self.unsealed.is_empty() || !self.sealed.is_empty() || !self.reported.is_empty()
+        !self.unbatched.is_empty() || !self.own_batches.is_empty() || !self.reported.is_empty()
     }
 
     pub fn is_proposal_full(&self) -> bool {
-        self.sealed.iter().map(|(_, cost)| cost).sum::<usize>() + self.reported.get_size()
+        self.own_batches.iter().map(|(_, cost)| cost).sum::<usize>() + self.reported.get_size()
             >= MAX_PROPOSAL_COST
     }
 
@@ -121,12 +121,12 @@ impl Intake {
     }
 
     /// Puts a tracked request into this node's next batch.
-    fn push_unsealed(&mut self, request: &Request, now: Duration) {
+    fn push_unbatched(&mut self, request: &Request, now: Duration) {
         let byte_count = BatchBody::measure_request(request);
         self.tracker.insert(request, None, now).data = byte_count;
         self.undecided_bytes += byte_count;
-        self.unsealed_bytes += byte_count;
-        self.unsealed.push(request.clone());
+        self.unbatched_bytes += byte_count;
+        self.unbatched.push(request.clone());
     }
 
     /// Adds the new ones of `requests` to this node's own batches, and returns whether there were any.
@@ -140,11 +140,11 @@ impl Intake {
         for request in requests {
             if !self.tracker.contains(request) && self.try_track_request(request, &mut limits, now)
             {
-                self.push_unsealed(request, now);
+                self.push_unbatched(request, now);
             }
         }
-        if self.unsealed_bytes >= EFFICIENT_BATCH_BYTES {
-            self.seal_requests();
+        if self.unbatched_bytes >= EFFICIENT_BATCH_BYTES {
+            self.build_batches();
         }
         self.tracker.get_request_count() > previous_count
     }
@@ -173,17 +173,18 @@ impl Intake {
             }
         }
         if !is_complete {
-            (added.into_iter()).for_each(|request| self.push_unsealed(request, now));
+            (added.into_iter()).for_each(|request| self.push_unbatched(request, now));
         } else if !added.is_empty() {
             self.reported
                 .push_item(owner, 0, batch.compute_cost(), batch);
         }
     }
 
-    fn seal_requests(&mut self) {
-        self.unsealed_bytes = 0;
-        for batch in Batch::iter_sealed(self.unsealed.drain(..)) {
-            self.sealed.push_back((batch.clone(), batch.compute_cost()));
+    fn build_batches(&mut self) {
+        self.unbatched_bytes = 0;
+        for batch in Batch::split_requests(self.unbatched.drain(..)) {
+            self.own_batches
+                .push_back((batch.clone(), batch.compute_cost()));
             self.unsent.push(batch);
         }
     }
@@ -204,14 +205,14 @@ impl Intake {
     /// so that a flood of nacks cannot make the lanes overdue.
     fn pop_batch(&mut self, proposal_cost: usize) -> Option<(Batch, usize)> {
         match proposal_cost < MAX_PROPOSAL_COST / 2 {
-            true => self.sealed.pop_front().or_else(|| self.pop_reported()),
-            false => self.pop_reported().or_else(|| self.sealed.pop_front()),
+            true => self.own_batches.pop_front().or_else(|| self.pop_reported()),
+            false => self.pop_reported().or_else(|| self.own_batches.pop_front()),
         }
     }
 
     /// Returns the batches of the next proposal. The window bounds this node's own, so they go first.
     pub fn take_proposal(&mut self) -> Vec<Batch> {
-        self.seal_requests();
+        self.build_batches();
         self.unsent.clear();
         let (mut batches, mut total_cost, mut byte_count) = (Vec::new(), 0, 0);
         while total_cost < MAX_PROPOSAL_COST
@@ -233,14 +234,14 @@ impl Intake {
         let reported = Vec::from_iter(std::iter::from_fn(|| previous.pop_reported()));
         let decided = safety.get_decided().get_table();
         let unproposed =
-            (previous.sealed.iter().chain(&reported)).map(|(batch, cost)| (batch, *cost));
+            (previous.own_batches.iter().chain(&reported)).map(|(batch, cost)| (batch, *cost));
         let undecided = safety.iter_undecided_batches().map(|batch| (batch, 0));
         for (batch, cost) in undecided.chain(unproposed) {
             if !batch.is_dominated_by(decided) {
                 for request in batch.get_requests() {
                     self.tracker.insert(request, None, now);
                 }
-                self.sealed.push_back((batch.clone(), cost));
+                self.own_batches.push_back((batch.clone(), cost));
             }
         }
         let requests = (previous.tracker.iter().map(|entry| &entry.request))

@@ -11,7 +11,7 @@ use curlew_types::{Height, NodeSet};
 use crate::{SECOND, TIMEOUT, restart_nodes, start_cluster};
 
 const RATE: u32 = 10;
-const DEFICIT_DURATION_S: u32 = 100;
+const REFILL_DURATION_S: u32 = 100;
 
 fn start_limited_cluster() -> Result<Simulator> {
     let (simulator, _) = start_cluster(Config {
@@ -30,14 +30,16 @@ fn wait_until_voting(simulator: &mut Simulator) -> Result<()> {
 }
 
 /// Node 3 misses the large request, and gets its routes by catching up.
-fn check_deficit_after(fault: impl FnOnce(&mut Simulator, NodeSet) -> Result<()>) -> Result<()> {
+fn check_negative_balance_after(
+    fault: impl FnOnce(&mut Simulator, NodeSet) -> Result<()>,
+) -> Result<()> {
     let mut simulator = start_limited_cluster()?;
     let nodes = simulator.get_all_processes();
     simulator.apply_fault(NodeSet::from_node(3), Fault::Isolate)?;
-    let updates = (0..RATE * DEFICIT_DURATION_S).map(|index| build_update(index, 1, Some(1)));
+    let updates = (0..RATE * REFILL_DURATION_S).map(|index| build_update(index, 1, Some(1)));
     let request = simulator.sign_updates_as(0, &Vec::from_iter(updates))?;
     simulator.commit_request(0, &request, TIMEOUT)?;
-    let refilled_at = simulator.get_time() + DEFICIT_DURATION_S * SECOND;
+    let refilled_at = simulator.get_time() + REFILL_DURATION_S * SECOND;
     simulator.run_for(5 * SECOND)?;
     simulator.apply_fault(nodes, Fault::Heal)?;
     simulator.run_for(5 * SECOND)?;
@@ -64,8 +66,8 @@ fn check_deficit_after(fault: impl FnOnce(&mut Simulator, NodeSet) -> Result<()>
 }
 
 #[test]
-fn keep_deficit_when_each_node_loses_its_disk_in_turn() -> Result<()> {
-    check_deficit_after(|simulator, nodes| {
+fn keep_negative_balance_when_each_node_loses_its_disk_in_turn() -> Result<()> {
+    check_negative_balance_after(|simulator, nodes| {
         nodes.iter().try_for_each(|node| {
             restart_nodes(
                 simulator,
@@ -78,8 +80,8 @@ fn keep_deficit_when_each_node_loses_its_disk_in_turn() -> Result<()> {
 }
 
 #[test]
-fn keep_deficit_across_checkpoints_and_power_loss_of_all_nodes() -> Result<()> {
-    check_deficit_after(|simulator, nodes| {
+fn keep_negative_balance_across_checkpoints_and_power_loss_of_all_nodes() -> Result<()> {
+    check_negative_balance_after(|simulator, nodes| {
         for _ in 0..2 {
             restart_nodes(simulator, nodes, Fault::PowerLoss)?;
             simulator.run_for(30 * SECOND)?;
@@ -89,8 +91,8 @@ fn keep_deficit_across_checkpoints_and_power_loss_of_all_nodes() -> Result<()> {
 }
 
 #[test]
-fn keep_deficit_in_next_epoch() -> Result<()> {
-    check_deficit_after(|simulator, holders| {
+fn keep_negative_balance_in_next_epoch() -> Result<()> {
+    check_negative_balance_after(|simulator, holders| {
         holders.iter().for_each(|node| simulator.send_seal(node));
         simulator.run_for(SECOND)?;
         simulator.change_epoch(EpochChange {
@@ -102,7 +104,7 @@ fn keep_deficit_in_next_epoch() -> Result<()> {
 }
 
 #[test]
-fn restore_no_ended_deficit_when_node_starts_in_epoch_with_lower_rate() -> Result<()> {
+fn restore_no_ended_negative_balance_when_node_starts_in_epoch_with_lower_rate() -> Result<()> {
     let mut simulator = start_limited_cluster()?;
     let updates = (0..RATE * 20).map(|index| build_update(index, 1, Some(1)));
     let request = simulator.sign_updates_as(0, &Vec::from_iter(updates))?;
@@ -144,7 +146,7 @@ fn check_charge_of_sealed_request(metric: Option<u32>, collects_tombstones: bool
         );
         (!may_hold_vote).then_some(Duration::ZERO)
     });
-    let updates = (0..RATE * DEFICIT_DURATION_S).map(|index| build_update(index, 1, metric));
+    let updates = (0..RATE * REFILL_DURATION_S).map(|index| build_update(index, 1, metric));
     let request = simulator.sign_updates_as(0, &Vec::from_iter(updates))?;
     simulator.submit_request(0, &request);
     simulator.run_for(SECOND / 2)?;
@@ -165,6 +167,6 @@ fn check_charge_of_sealed_request(metric: Option<u32>, collects_tombstones: bool
         matches!(reply, Some(Err(Refusal::Overloaded(_)))),
         "the request was not charged: {reply:?}"
     );
-    simulator.run_for(DEFICIT_DURATION_S * SECOND)?;
+    simulator.run_for(REFILL_DURATION_S * SECOND)?;
     simulator.commit_request(0, &request, SECOND).map(drop)
 }

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use curlew_client::ClientConfig;
-use curlew_client::chain::ClusterChain;
+use curlew_client::configuration_history::ConfigurationHistory;
 use curlew_storage::files;
 use curlew_types::Error;
 use pyo3::prelude::*;
@@ -75,11 +75,12 @@ pub fn load_config(py: Python<'_>, path: PathBuf) -> PyResult<Bound<'_, PyDict>>
         files::read_text(key_path)?;
         (config.load_operator_key()).map_err(|error| convert_client_error(&error))?;
     }
-    let chain = ClusterChain::load(load_cluster(&config.cluster_file)?, &config.state_directory);
+    let history =
+        ConfigurationHistory::load(load_cluster(&config.cluster_file)?, &config.state_directory);
     let addresses = (config.node_addresses)
         .map(|addresses| Vec::from_iter(addresses.iter().map(ToString::to_string)));
     let fields = PyDict::new(py);
-    fields.set_item("cluster", Cluster(chain.get_newest()))?;
+    fields.set_item("cluster", Cluster(history.get_newest()))?;
     fields.set_item("cluster_file", config.cluster_file)?;
     fields.set_item("credential_file", config.credential_file)?;
     fields.set_item("operator_key_file", config.operator_key_file)?;

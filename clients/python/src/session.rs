@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use curlew_client::chain::ClusterChain;
+use curlew_client::configuration_history::ConfigurationHistory;
 use curlew_client::{Client, Read, SUBMIT_TIMEOUT};
 use curlew_table::{DrainState, DrainTarget, check_next_hop};
 use curlew_types::{Labels, encode_borsh};
@@ -32,7 +32,7 @@ const MAX_TIMEOUT: Duration = Duration::from_secs(1 << 30);
 pub struct Session {
     /// `None` once a call of `close` has ended.
     parts: Arc<Mutex<Option<Parts>>>,
-    chain: ClusterChain,
+    history: ConfigurationHistory,
     labels: Arc<Labels>,
     closing: CancellationToken,
     owner: Owner,
@@ -60,7 +60,7 @@ impl Session {
         };
         let writes = config.operator_key_file.as_ref().map(open_writes);
         Ok(Self {
-            chain: client.get_connector().get_chain().clone(),
+            history: client.get_connector().get_history().clone(),
             parts: Arc::new(Mutex::new(Some(Parts {
                 writes: writes.transpose()?,
                 reads: Arc::new(Reads::new(client, timeout)),
@@ -80,7 +80,7 @@ impl Session {
     /// The newest verified epoch.
     #[getter]
     fn cluster(&self) -> Cluster {
-        Cluster(self.chain.get_newest())
+        Cluster(self.history.get_newest())
     }
 
     /// Ends the reads and watches. The call ends when each write has its result.

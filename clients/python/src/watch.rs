@@ -34,27 +34,27 @@ pub struct Watch {
 }
 
 impl Watch {
-    /// Follows `source` on the current worker until `closing` is cancelled.
+    /// Follows `upstream` on the current worker until `closing` is cancelled.
     pub fn start(
         client: Client,
-        mut source: ViewWatch,
+        mut upstream: ViewWatch,
         labels: Arc<Labels>,
         closing: CancellationToken,
     ) -> Self {
-        let select_view = move |source: &ViewWatch| {
-            let view = source.get_view();
+        let select_view = move |upstream: &ViewWatch| {
+            let view = upstream.get_view();
             Ok((
                 Table::new(&client, view, &labels),
                 view.get_certificate().clone(),
             ))
         };
-        let (sender, mut views) = watch::channel(select_view(&source));
+        let (sender, mut views) = watch::channel(select_view(&upstream));
         views.mark_changed();
-        let status = source.watch_status();
+        let status = upstream.watch_status();
         let task = tokio::spawn(closing.run_until_cancelled_owned(async move {
             loop {
-                match source.wait_for_view().await {
-                    Ok(()) => drop(sender.send_replace(select_view(&source))),
+                match upstream.wait_for_view().await {
+                    Ok(()) => drop(sender.send_replace(select_view(&upstream))),
                     Err(error @ Error::Io(_)) => break drop(sender.send(Err(Arc::new(error)))),
                     // The follower keeps trying, and its status has the cause.
                     Err(_) => {}
@@ -105,8 +105,8 @@ impl Watch {
     /// Says why no view arrives.
     fn describe_stall(&self) -> String {
         let status = self.status.borrow();
-        match (&status.source, &status.last_error) {
-            (Some(source), _) => format!("no new view from {source}"),
+        match (&status.upstream, &status.last_error) {
+            (Some(upstream), _) => format!("no new view from {upstream}"),
             (None, Some(error)) => format!("no node serves views: {error}"),
             (None, None) => "no node serves views".into(),
         }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{fmt, io, thread};
 
-use curlew_client::chain::ClusterChain;
+use curlew_client::configuration_history::ConfigurationHistory;
 use curlew_storage::FileDisk;
 use curlew_types::{Cluster, Header, Height, WireCertificate};
 
@@ -123,7 +123,7 @@ impl Archive {
         if segments.is_empty() {
             return Err(Error::Empty(directory.to_owned()));
         }
-        let cluster = ClusterChain::load(trusted, directory).get_newest();
+        let cluster = ConfigurationHistory::load(trusted, directory).get_newest();
         Ok(Self { cluster, segments })
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use std::time::Instant;
 
 use curlew_client::Connector;
-use curlew_client::chain::save_files;
+use curlew_client::configuration_history::save_files;
 use curlew_client::follower::{Follower, FollowerConfig};
 use curlew_types::View;
 use tokio::net::TcpListener;
@@ -24,8 +24,8 @@ pub async fn open_writer(
     directory: &Path,
     retention: Duration,
 ) -> Result<ArchiveWriter> {
-    let open = || ArchiveWriter::open(directory, &connector.get_chain().get_newest(), retention);
-    connector.complete_chain().await;
+    let open = || ArchiveWriter::open(directory, &connector.get_history().get_newest(), retention);
+    connector.complete_history().await;
     let writer = match open() {
         Err(Error::InvalidCertificate { .. }) => {
             connector.fetch_files_until(|| false).await;
@@ -34,7 +34,7 @@ pub async fn open_writer(
         result => result,
     }?;
     // A full disk must not stop the archiver here, since it frees space as it runs.
-    if let Err(error) = save_files(&connector.get_chain().get_newest(), directory) {
+    if let Err(error) = save_files(&connector.get_history().get_newest(), directory) {
         tracing::warn!(%error, "cannot repair the archive's cluster files before the next segment");
     }
     Ok(writer)
@@ -50,9 +50,9 @@ pub async fn record_views(
     report_ready: impl FnOnce(&View) + Send + 'static,
     shutdown: impl Future<Output = ()>,
 ) -> Result<()> {
-    let chain = connector.get_chain().clone();
+    let history = connector.get_history().clone();
     // The archive stores its own cluster files, and must follow the cluster to free a full disk.
-    chain.use_directory_as_cache();
+    history.use_directory_as_cache();
     let monitor = Arc::new(Monitor::default());
     let writer_monitor = Arc::clone(&monitor);
     let follower = Follower::start(FollowerConfig::new(connector), writer.get_view().cloned());
@@ -60,7 +60,7 @@ pub async fn record_views(
     let writer_task = tokio::task::spawn_blocking(move || {
         let (mut views, mut report_ready) = (Vec::new(), Some(report_ready));
         while receiver.blocking_recv_many(&mut views, MAX_QUEUED_VIEW_COUNT) > 0 {
-            writer = writer.write_views(views.drain(..), &chain.get_newest())?;
+            writer = writer.write_views(views.drain(..), &history.get_newest())?;
             writer_monitor.record_progress(&writer);
             if let Some((report_ready, view)) = report_ready.take().zip(writer.get_view()) {
                 report_ready(view);

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use curlew_client::chain::{ClusterChain, save_files};
+use curlew_client::configuration_history::{ConfigurationHistory, save_files};
 use curlew_storage::{Disk, FileDisk, SegmentLog};
 use curlew_table::Table;
 use curlew_types::{Cluster, View};
@@ -29,7 +29,7 @@ pub struct ReceivedView {
     pub view: View,
     /// Whether it came from a table transfer instead of deltas.
     pub is_transfer: bool,
-    /// Its delta merges all views that were certified while the archiver had no source.
+    /// Its delta merges all views that were certified while the archiver had no upstream.
     pub is_first_of_subscription: bool,
     pub received_at: Instant,
 }
@@ -99,7 +99,7 @@ impl ArchiveWriter {
         };
         if let Some(segment) = writer.segments.last().cloned() {
             let cluster =
-                ClusterChain::load(cluster.clone(), &writer.disk.get_path("")).get_newest();
+                ConfigurationHistory::load(cluster.clone(), &writer.disk.get_path("")).get_newest();
             match writer.recover_segment(segment, &cluster) {
                 Err(error @ Error::Damaged(_)) => tracing::warn!("{error}"),
                 result => result?,

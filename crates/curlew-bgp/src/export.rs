@@ -198,7 +198,7 @@ pub async fn export_routes(
         if parameters.config.export {
             let state = state.clone();
             let build_updates = move || {
-                let nodes = state.source_addresses.borrow().to_set();
+                let nodes = state.upstream_addresses.borrow().to_set();
                 let protection = (looked_up_nodes.as_ref() != Some(&nodes)).then(|| {
                     // Without the host's addresses, every route that covers a node is withheld.
                     let addresses = list_host_addresses().unwrap_or_default();

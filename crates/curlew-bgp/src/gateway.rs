@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use curlew_client::follower::{FollowerConfig, Freshness, watch_source_addresses};
+use curlew_client::follower::{FollowerConfig, Freshness, watch_upstream_addresses};
 use curlew_client::{Client, ClientConfig, Error, Writer};
 use curlew_server::serve_http;
 use curlew_storage::view_store::ViewStore;
@@ -56,8 +56,8 @@ pub async fn run_gateway(
         (None, Claims::default())
     };
     let view_directory = directory.join(format!("view-{}", config.router_id));
-    client.get_connector().complete_chain().await;
-    let cluster = client.get_connector().get_chain().get_newest();
+    client.get_connector().complete_history().await;
+    let cluster = client.get_connector().get_history().get_newest();
     claims.origin_id = (config.origin.as_deref())
         .map(|name| cluster.find_origin_id(name))
         .transpose()
@@ -76,8 +76,8 @@ pub async fn run_gateway(
             build_router(monitor.clone()),
         )));
     }
-    let (source_addresses, address_task) =
-        watch_source_addresses(&FollowerConfig::new(client.get_connector().clone()));
+    let (upstream_addresses, address_task) =
+        watch_upstream_addresses(&FollowerConfig::new(client.get_connector().clone()));
     tasks.spawn(wait_for_error(address_task));
 
     let follower =
@@ -97,7 +97,7 @@ pub async fn run_gateway(
         rib: monitor.rib.get_or_init(|| rib).clone(),
         claims: Arc::new(Mutex::new(claims)),
         views,
-        source_addresses,
+        upstream_addresses,
         monitor,
     };
     if let Some((key, log)) = import {

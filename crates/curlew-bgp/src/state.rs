@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use curlew_client::Client;
-use curlew_client::follower::SourceAddresses;
+use curlew_client::follower::UpstreamAddresses;
 use curlew_types::{Labels, SelectedTable, View};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -18,7 +18,7 @@ pub struct SharedState {
     pub rib: Arc<Rib>,
     pub claims: Arc<Mutex<Claims>>,
     pub views: watch::Receiver<View>,
-    pub source_addresses: watch::Receiver<SourceAddresses>,
+    pub upstream_addresses: watch::Receiver<UpstreamAddresses>,
     pub monitor: Arc<Monitor>,
 }
 

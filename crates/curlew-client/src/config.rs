@@ -7,7 +7,7 @@ use curlew_storage::files;
 use curlew_types::{Cluster, OperatorKey, RegionIndex, parse_toml};
 use serde::{Deserialize, Serialize};
 
-use crate::chain::ClusterChain;
+use crate::configuration_history::ConfigurationHistory;
 use crate::{Error, Result};
 
 /// The contents of `client.toml`. In the file, paths are relative to its directory.
@@ -43,8 +43,9 @@ impl ClientConfig {
 
     /// Returns the newest epoch that this client has stored.
     pub fn load_cluster(&self) -> Result<Cluster> {
-        let chain = ClusterChain::load(self.load_trusted_cluster()?, &self.state_directory);
-        Ok(Cluster::clone(&chain.get_newest()))
+        let history =
+            ConfigurationHistory::load(self.load_trusted_cluster()?, &self.state_directory);
+        Ok(Cluster::clone(&history.get_newest()))
     }
 
     pub(crate) fn load_trusted_cluster(&self) -> Result<Cluster> {

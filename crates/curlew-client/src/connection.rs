@@ -22,9 +22,9 @@ use tonic::transport::{Endpoint, Uri};
 use tower::Service;
 use tower::util::BoxService;
 
-use crate::chain::ClusterChain;
 use crate::client::certificates::CertificateCache;
 use crate::client::submit::SharedStreams;
+use crate::configuration_history::ConfigurationHistory;
 use crate::transfer_monitor::{MonitoredStream, TransferMonitor};
 use crate::{ClientConfig, Error, Result};
 
@@ -47,7 +47,7 @@ const CONNECTION_WINDOW_BYTES: u32 = 24 << 20;
 #[derive(Clone, Debug)]
 pub struct Connector {
     cluster: Arc<Cluster>,
-    chain: ClusterChain,
+    history: ConfigurationHistory,
     /// The clients and followers of all clones verify each certificate once.
     pub(crate) certificates: Arc<CertificateCache>,
     pub(crate) streams: SharedStreams,
@@ -91,7 +91,7 @@ impl Connector {
             nodes: cluster.get_all_nodes(),
             region: 0,
             reader_region: None,
-            chain: ClusterChain::new(Arc::clone(&cluster)),
+            history: ConfigurationHistory::new(Arc::clone(&cluster)),
             certificates: Arc::default(),
             streams: SharedStreams::default(),
             monitor: TransferMonitor::default(),
@@ -113,7 +113,7 @@ impl Connector {
             .clone()
             .filter(|_| pinned_node.is_none());
         let connector = Self {
-            chain: ClusterChain::load(trusted.clone(), &config.state_directory),
+            history: ConfigurationHistory::load(trusted.clone(), &config.state_directory),
             reader_region: Some(config.region.as_str().into()),
             ..Self::new(Arc::new(trusted), credential, addresses)?
         };
@@ -125,10 +125,10 @@ impl Connector {
         }
     }
 
-    /// Adds the cluster files that this connector fetches to `chain`.
-    pub fn with_chain(self, chain: ClusterChain) -> Self {
+    /// Adds the cluster files that this connector fetches to `history`.
+    pub fn with_history(self, history: ConfigurationHistory) -> Self {
         Self {
-            chain,
+            history,
             ..self.with_own_streams()
         }
     }
@@ -193,25 +193,25 @@ impl Connector {
     }
 
     /// Shared by all clones of this connector, in all epochs.
-    pub fn get_chain(&self) -> &ClusterChain {
-        &self.chain
+    pub fn get_history(&self) -> &ConfigurationHistory {
+        &self.history
     }
 
-    /// Whether the chain holds a later epoch than this connector's.
+    /// Whether the history holds a later epoch than this connector's.
     pub fn is_outdated(&self) -> bool {
-        self.chain.get_newest().get_epoch() > self.cluster.get_epoch()
+        self.history.get_newest().get_epoch() > self.cluster.get_epoch()
     }
 
     pub async fn wait_until_outdated(&self) {
-        self.chain
+        self.history
             .wait_for_epoch_after(self.cluster.get_epoch())
             .await;
     }
 
-    /// Returns the connector of the chain's newest epoch. Addresses, the pinned node and the region
+    /// Returns the connector of the history's newest epoch. Addresses, the pinned node and the region
     /// carry over if that epoch still has their `api_address`, node or region.
     pub fn to_newest_epoch(&self) -> Self {
-        let cluster = self.chain.get_newest();
+        let cluster = self.history.get_newest();
         let find_address = |cluster: &Cluster, address| {
             let mut nodes = cluster.get_all_nodes().iter();
             nodes.find(|node| cluster.get_node(*node).api_address == address)

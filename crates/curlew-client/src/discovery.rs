@@ -14,7 +14,7 @@ const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_CONCURRENT_FETCH_COUNT: usize = 16;
 
 impl Connector {
-    /// Adds the cluster files of the server at `address` to the chain. The files authenticate
+    /// Adds the cluster files of the server at `address` to the history. The files authenticate
     /// themselves, so the server may have any key, as after a rotation.
     pub async fn fetch_files_from(&self, address: impl ToString) {
         let address = &address.to_string();
@@ -22,7 +22,7 @@ impl Connector {
             let channel = self
                 .connect_unverified(address)
                 .map_err(|error| error.to_string())?;
-            (self.get_chain().fetch_files(channel).await).map_err(|status| status.to_string())
+            (self.get_history().fetch_files(channel).await).map_err(|status| status.to_string())
         };
         if let Ok(Err(error)) = timeout(FETCH_TIMEOUT, fetch).await {
             tracing::debug!(%address, error, "cannot fetch cluster files");
@@ -43,9 +43,9 @@ impl Connector {
         timeout(FETCH_TIMEOUT, run_fetches).await.ok();
     }
 
-    /// Fetches the files of earlier epochs that the chain lacks. Stored data may need them.
-    pub async fn complete_chain(&self) {
-        self.fetch_files_until(|| self.get_chain().is_complete())
+    /// Fetches the files of earlier epochs that the history lacks. Stored data may need them.
+    pub async fn complete_history(&self) {
+        self.fetch_files_until(|| self.get_history().is_complete())
             .await;
     }
 

@@ -1,9 +1,9 @@
 //! The client library that signs, submits, fails over, reads and verifies.
 
-pub mod chain;
 mod client;
 mod computation;
 mod config;
+pub mod configuration_history;
 pub mod connection;
 pub mod control_prefixes;
 mod discovery;

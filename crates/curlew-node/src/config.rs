@@ -3,7 +3,7 @@
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
-use curlew_client::chain::ClusterChain;
+use curlew_client::configuration_history::ConfigurationHistory;
 use curlew_storage::files::parse_file;
 use curlew_types::{Cluster, parse_toml};
 use serde::{Deserialize, Serialize};
@@ -53,12 +53,12 @@ impl NodeConfig {
     }
 
     /// Reads `cluster_file`, and the other epochs' files in `data_directory`.
-    pub fn load_chain(&self) -> Result<ClusterChain, Error> {
+    pub fn load_history(&self) -> Result<ConfigurationHistory, Error> {
         let trusted = parse_file("cluster_file", &self.cluster_file, |text| {
             let cluster = Cluster::from_toml(text)?;
             cluster.verify_keys().map(|()| cluster)
         })?;
-        Ok(ClusterChain::load(trusted, &self.data_directory))
+        Ok(ConfigurationHistory::load(trusted, &self.data_directory))
     }
 }
 

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use axum::Router;
 use curlew_client::Connector;
-use curlew_client::chain::ClusterChain;
+use curlew_client::configuration_history::ConfigurationHistory;
 use curlew_protocol::{DurableState, Event, PreviousEpoch, Replica, ReplicaConfig};
 use curlew_rpc::tls::Credential;
 use curlew_server::{ViewPublisher, serve_http};
@@ -88,7 +88,7 @@ pub(crate) struct Connections {
 pub(crate) struct Host {
     pub config: Arc<NodeConfig>,
     pub hooks: Hooks,
-    pub chain: ClusterChain,
+    pub history: ConfigurationHistory,
     /// Runs the fetches of cluster files.
     pub fetch_runtime: Runtime,
     pub signals: StopSignals,
@@ -111,25 +111,25 @@ impl Host {
     fn build_poller(&self, cluster: &Arc<Cluster>, keys: &NodeKeys) -> Result<EpochPoller, Error> {
         let connector = Connector::new(cluster.clone(), Credential::from_node_keys(keys)?, None)?;
         Ok(EpochPoller {
-            connector: connector.with_chain(self.chain.clone()),
+            connector: connector.with_history(self.history.clone()),
             data_directory: self.config.data_directory.clone(),
             fetch_runtime: self.fetch_runtime.handle().clone(),
             is_starting: cluster.get_epoch() == self.initial_epoch,
         })
     }
 
-    /// Asks the other nodes for the cluster files that the chain lacks. Returns whether it has grown.
+    /// Asks the other nodes for the cluster files that the history lacks. Returns whether it has grown.
     pub fn fetch_missing_files(&mut self) -> Result<bool, Error> {
-        let cluster = self.chain.get_newest();
+        let cluster = self.history.get_newest();
         let keys = Membership::load(&self.config.key_file, &cluster)?.keys;
         let connector = self.build_poller(&cluster, &keys)?.connector;
         self.signals
             .runtime
             .block_on(connector.fetch_files_until(|| false));
-        Ok(self.chain.get_newest().iter_epochs().count() > cluster.iter_epochs().count())
+        Ok(self.history.get_newest().iter_epochs().count() > cluster.iter_epochs().count())
     }
 
-    /// Runs until the chain holds a later epoch than `cluster`. Returns `None` after a stop signal.
+    /// Runs until the history holds a later epoch than `cluster`. Returns `None` after a stop signal.
     pub fn run_epoch(
         &mut self,
         cluster: Arc<Cluster>,
@@ -191,7 +191,7 @@ impl Host {
 
         let end = self
             .signals
-            .run_until_signal(self.chain.wait_for_epoch_after(cluster.get_epoch()));
+            .run_until_signal(self.history.wait_for_epoch_after(cluster.get_epoch()));
         if end.is_none() {
             let handed_over_at = Instant::now() + HANDOVER_DURATION;
             shared.inbox.push_event(Event::Stop);
@@ -233,7 +233,7 @@ impl Host {
         );
         let end = self
             .signals
-            .run_until_signal(self.chain.wait_for_epoch_after(epoch));
+            .run_until_signal(self.history.wait_for_epoch_after(epoch));
         let standby = end.and(standby.lock().take());
         Ok(standby.map(|Standby { storage, decided }| {
             (
@@ -263,7 +263,7 @@ impl Host {
             keys: Arc::new(keys.clone()),
             boot_nonce: self.boot_nonce,
             participant,
-            chain: self.chain.clone(),
+            history: self.history.clone(),
             pinned_table: Arc::default(),
             has_ended: Arc::default(),
             collection: Default::default(),

@@ -55,9 +55,9 @@ impl EpochPoller {
     async fn fetch_files_from(&self, address: SocketAddr) {
         let connector = self.connector.clone();
         let task = self.fetch_runtime.spawn(async move {
-            let get_epoch = || connector.get_chain().get_newest().get_epoch();
+            let get_epoch = || connector.get_history().get_newest().get_epoch();
             let mut epoch = 0;
-            // One fetch has a timeout, which a long chain exceeds.
+            // One fetch has a timeout, which a long history exceeds.
             while epoch < get_epoch() {
                 epoch = get_epoch();
                 connector.fetch_files_from(address).await;

@@ -5,7 +5,7 @@ use std::net::{SocketAddr, TcpListener};
 use std::path::Path;
 use std::sync::Arc;
 
-use curlew_client::chain;
+use curlew_client::configuration_history;
 use curlew_protocol::{DurableState, Replica, ReplicaConfig, StateMachine};
 use curlew_server::{ConnectionLimits, ViewPublisher};
 use curlew_types::{Cluster, View};
@@ -86,10 +86,10 @@ pub fn run_node_with(config: NodeConfig, hooks: Hooks) -> Result<(), Error> {
     install_panic_hook();
     ConnectionLimits::from_descriptor_limit().map_err(Error::ApiServer)?;
     let directory = &config.data_directory;
-    let chain = config.load_chain()?;
-    chain.exit_on_storage_failure(|error| exit_with_failure(error));
+    let history = config.load_history()?;
+    history.exit_on_storage_failure(|error| exit_with_failure(error));
     // A wrong key is reported before anything is bound or written.
-    Membership::load(&config.key_file, &chain.get_newest())?;
+    Membership::load(&config.key_file, &history.get_newest())?;
     let mut host = Host {
         socket: bind_address("peer_listen", config.peer_listen, bind_peer_socket)?,
         api_listener: bind_address("api_listen", config.api_listen, TcpListener::bind)?,
@@ -98,8 +98,8 @@ pub fn run_node_with(config: NodeConfig, hooks: Hooks) -> Result<(), Error> {
         config: Arc::new(config.clone()),
         fetch_runtime: build_runtime("cluster-files", 0)?,
         hooks,
-        initial_epoch: chain.get_newest().get_epoch(),
-        chain,
+        initial_epoch: history.get_newest().get_epoch(),
+        history,
         metrics: Arc::new(Metrics::new()),
         publisher: ViewPublisher::new(),
         boot_nonce: rand::random(),
@@ -108,7 +108,7 @@ pub fn run_node_with(config: NodeConfig, hooks: Hooks) -> Result<(), Error> {
         previous_epoch: Default::default(),
     };
     let (mut storage, mut state) = loop {
-        let result = open_storage(directory, &host.chain.get_newest());
+        let result = open_storage(directory, &host.history.get_newest());
         // The file of the log's epoch may be damaged, or `cluster_file` may have skipped an epoch.
         let is_unknown = matches!(
             &result,
@@ -121,7 +121,7 @@ pub fn run_node_with(config: NodeConfig, hooks: Hooks) -> Result<(), Error> {
             break result?;
         }
     };
-    let mut cluster = host.chain.get_newest();
+    let mut cluster = host.history.get_newest();
     let mut membership = Membership::load(&config.key_file, &cluster)?;
     // The log needs its epoch's file even if `cluster_file` is replaced with a later one.
     save_cluster_files(&cluster, directory)?;
@@ -144,7 +144,7 @@ pub fn run_node_with(config: NodeConfig, hooks: Hooks) -> Result<(), Error> {
     while let Some((stopped_storage, handover)) =
         host.run_epoch(cluster, membership, storage, state)?
     {
-        (storage, cluster) = (stopped_storage, host.chain.get_newest());
+        (storage, cluster) = (stopped_storage, host.history.get_newest());
         membership = Membership::load(&config.key_file, &cluster)?;
         let entered = enter_epoch(handover, &mut storage, &cluster, membership.node)?;
         host.epoch_link = EpochLink::new(host.publisher.get_view(), &entered, &cluster);
@@ -171,7 +171,7 @@ pub(crate) fn bind_address<T>(
 }
 
 fn save_cluster_files(cluster: &Cluster, directory: &Path) -> Result<(), Error> {
-    chain::save_files(cluster, directory)
+    configuration_history::save_files(cluster, directory)
         .map_err(|cause| build_storage_error(directory, cause.into()))
 }
 

@@ -45,8 +45,8 @@ pub struct PlannedChange {
 pub async fn fetch_newest_cluster(client: &Client) -> std::sync::Arc<Cluster> {
     // Without an answer, the epoch change reports the cause, or finds that the plan is outdated.
     client.read_certificate().await.ok();
-    client.get_connector().complete_chain().await;
-    client.get_connector().get_chain().get_newest()
+    client.get_connector().complete_history().await;
+    client.get_connector().get_history().get_newest()
 }
 
 pub fn get_plan_path(specification_file: &Path) -> PathBuf {

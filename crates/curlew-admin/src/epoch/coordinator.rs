@@ -112,10 +112,10 @@ async fn find_newest_table(
     let mut newest = (backup.transpose()?.map(Decided::from).into_iter())
         .chain(collected_table)
         .max_by_key(Decided::get_height);
-    let reachability = probe_hosts(hosts, client.get_connector().get_chain()).await;
+    let reachability = probe_hosts(hosts, client.get_connector().get_history()).await;
     check_succession(plan, client.get_cluster())?;
     // The probes may have added the earlier epoch of a reachable node's view.
-    let cluster = &client.get_connector().get_chain().get_newest();
+    let cluster = &client.get_connector().get_history().get_newest();
     let states = discover_tables(
         hosts,
         reachability,
@@ -168,7 +168,7 @@ impl Coordinator {
             false => (client.get_connector().watch_views().await).map_err(anyhow::Error::from),
         };
         // The tokens for nodes that a forced recovery has missed need their epoch's file.
-        client.get_connector().complete_chain().await;
+        client.get_connector().complete_history().await;
         let connector = &client.get_connector().to_newest_epoch();
         let cluster = connector.get_cluster().clone();
         check_succession(plan, &cluster)?;

@@ -293,7 +293,7 @@ async fn start_epoch(
         options.report_progress,
     )
     .await?;
-    connector.get_chain().add_file(file.clone()).await?;
+    connector.get_history().add_file(file.clone()).await?;
     retry_call(timeout, || async {
         let height = client.read_certificate().await?.certificate.get_height();
         anyhow::ensure!(

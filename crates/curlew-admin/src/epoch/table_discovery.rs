@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use curlew_client::chain::ClusterChain;
+use curlew_client::configuration_history::ConfigurationHistory;
 use curlew_types::{Cluster, Decided, Height, WireRequest};
 use futures::future::join_all;
 use tokio::task::JoinSet;
@@ -69,12 +69,12 @@ impl ReturnMonitor {
     }
 }
 
-/// Returns whether each of `hosts` answers, and adds their cluster files to `chain`.
-pub async fn probe_hosts(hosts: &[Host], chain: &ClusterChain) -> Vec<bool> {
+/// Returns whether each of `hosts` answers, and adds their cluster files to `history`.
+pub async fn probe_hosts(hosts: &[Host], history: &ConfigurationHistory) -> Vec<bool> {
     let probes = hosts.iter().map(|host| async {
         let is_reachable = is_reachable(host).await;
         if is_reachable {
-            let fetch = chain.fetch_files(host.channel.clone());
+            let fetch = history.fetch_files(host.channel.clone());
             tokio::time::timeout(UNREACHABLE_TIMEOUT, fetch).await.ok();
         }
         is_reachable

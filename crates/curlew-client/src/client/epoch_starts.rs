@@ -42,7 +42,7 @@ impl EpochStarts {
     /// Returns a time by which each epoch had begun that `client` did not know at its start.
     pub fn get_starts(&self, client: &Client) -> Vec<(u64, Instant)> {
         let reported = self.reported.lock();
-        let learned_epochs = client.get_connector().get_chain().get_learned_epochs();
+        let learned_epochs = client.get_connector().get_history().get_learned_epochs();
         let mut starts = Vec::<(u64, Instant)>::new();
         for (epoch, learned_at) in learned_epochs.into_iter().rev() {
             let latest = starts

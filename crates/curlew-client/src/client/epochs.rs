@@ -96,19 +96,19 @@ impl Client {
         node: NodeIndex,
         header: &Header,
     ) -> Result<Arc<Cluster>, NodeFailure> {
-        let chain = self.0.connector.get_chain();
-        if header.height.epoch > chain.get_newest().get_epoch() {
+        let history = self.0.connector.get_history();
+        if header.height.epoch > history.get_newest().get_epoch() {
             Box::pin(self.fetch_cluster_files(node)).await?;
         }
-        Ok(chain.get_newest())
+        Ok(history.get_newest())
     }
 
     async fn fetch_cluster_files(&self, node: NodeIndex) -> Result<(), NodeFailure> {
         let connector = &self.0.connector;
         // A caller of `verify_certificate` may hold an index of an earlier epoch.
         (connector.get_cluster().check_node(node)).map_err(NodeFailure::from_invalid_response)?;
-        let chain = connector.get_chain();
-        let call = |channel| async { chain.fetch_later_files(channel).await.map(Response::new) };
+        let history = connector.get_history();
+        let call = |channel| async { history.fetch_later_files(channel).await.map(Response::new) };
         self.0.pool.call_node(node, call).await
     }
 }

@@ -81,7 +81,7 @@ impl Client {
         let cluster_id = connector.get_cluster().get_file().cluster_id;
         let minimum_read_height =
             MinimumReadHeight::open(state_directory, cluster_id, needs_height_file)?;
-        connector.get_chain().use_directory_as_cache();
+        connector.get_history().use_directory_as_cache();
         Ok(Self::from_parts(
             connector,
             state_directory.into(),

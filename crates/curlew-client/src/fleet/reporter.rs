@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 use tonic::{Code, Status};
 
 use crate::Connector;
-use crate::follower::{Follower, FollowerStatus, Source};
+use crate::follower::{Follower, FollowerStatus, Upstream};
 
 /// A report costs the upstream about as much as one view. A relay with others below it reports more
 /// often, so that each level of a tree adds less delay.
@@ -64,7 +64,12 @@ impl Reporter {
     pub async fn send_reports(self, build_report: impl Fn() -> RelayReport) {
         let record_report = || {
             // `build_report` may borrow the status too, and a second borrow waits for a pending writer.
-            let upstream = self.status.borrow().source.as_ref().map(Source::to_string);
+            let upstream = self
+                .status
+                .borrow()
+                .upstream
+                .as_ref()
+                .map(Upstream::to_string);
             let mut report = RelayReport {
                 process_id: self.process_id,
                 uptime_ms: self.started_at.elapsed().as_millis() as u64,
@@ -87,7 +92,7 @@ impl Reporter {
         let (mut channels, mut previous) = (self.channels.clone(), None);
         loop {
             let channel = channels.borrow_and_update().clone();
-            let source = self.status.borrow().source.clone();
+            let upstream = self.status.borrow().upstream.clone();
             let report_periodically = async {
                 let Some(channel) = channel else {
                     return std::future::pending().await;
@@ -101,8 +106,8 @@ impl Reporter {
                     {
                         sequence = last_sequence;
                         if let Some((other, channel)) =
-                            previous.replace((source.clone(), channel.clone()))
-                            && other != source
+                            previous.replace((upstream.clone(), channel.clone()))
+                            && other != upstream
                         {
                             self.spawn_final_report(channel);
                         }
@@ -163,8 +168,8 @@ impl Reporter {
             let is_due = witnessed.is_none_or(|(count, time): (u64, Instant)| {
                 count != added_count || time.elapsed() >= WITNESS_INTERVAL
             });
-            let Some(Source::Node(upstream)) =
-                self.status.borrow().source.clone().filter(|_| is_due)
+            let Some(Upstream::Node(upstream)) =
+                self.status.borrow().upstream.clone().filter(|_| is_due)
             else {
                 continue;
             };

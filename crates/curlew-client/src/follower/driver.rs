@@ -1,4 +1,4 @@
-//! A follower's task: selects a source, follows it until it fails, and backs off.
+//! A follower's task: selects an upstream, follows it until it fails, and backs off.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -10,27 +10,27 @@ use tokio::time::{Instant, sleep};
 
 use super::monitor::{Monitor, Replacement};
 use super::replica::Replica;
-use super::sources::{Candidate, Source, Sources, build_error};
 use super::subscription::Subscription;
 use super::transfer::Transfer;
+use super::upstreams::{Candidate, Upstream, Upstreams, build_error};
 use super::{Context, STABLE_PERIOD, add_jitter};
 use crate::client::failure::{FailureKind, NodeFailure};
 use crate::{Connector, Error, Result};
 
-/// Most sources that one search asks.
-const MAX_SEARCH_SOURCE_COUNT: usize = 16;
+/// Most upstreams that one search asks.
+const MAX_SEARCH_UPSTREAM_COUNT: usize = 16;
 /// Consecutive failed subscriptions, about 6 s of backoff, from which the caller gets an error. During
 /// a transfer it also applies to failed searches, since abandoned chunks may still occupy the link.
 const REPORTED_FAILURE_COUNT: u32 = 6;
-/// Time for the current source to deliver a height that another has shown. It doubles after each
+/// Time for the current upstream to deliver a height that another has shown. It doubles after each
 /// move without a stable subscription, so that a large delta gets through a slow link.
 const GRACE_PERIOD: Backoff = Backoff::new(Duration::from_millis(400), Duration::from_secs(30));
 const SEARCH_BACKOFF: Backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(3));
 
 pub(super) struct Driver<R: Replica> {
     context: Context,
-    /// The sources that searches have asked since the last successful one.
-    asked_sources: HashSet<Source>,
+    /// The upstreams that searches have asked since the last successful one.
+    asked_upstreams: HashSet<Upstream>,
     replica: R,
     outputs: mpsc::Sender<Result<R::Output>>,
     backoff: Backoff,
@@ -44,7 +44,7 @@ pub(super) struct Driver<R: Replica> {
 impl<R: Replica> Driver<R> {
     pub fn new(context: Context, replica: R, outputs: mpsc::Sender<Result<R::Output>>) -> Self {
         Self {
-            asked_sources: HashSet::new(),
+            asked_upstreams: HashSet::new(),
             context,
             replica,
             outputs,
@@ -56,12 +56,12 @@ impl<R: Replica> Driver<R> {
     }
 
     /// Runs until the task is aborted.
-    pub async fn follow_sources(mut self) {
+    pub async fn follow_upstreams(mut self) {
         loop {
             if self.context.config.connector.is_outdated() {
                 self.enter_newest_epoch();
             }
-            let sources = self.select_search_sources();
+            let upstreams = self.select_search_upstreams();
             let minimum_height = self
                 .replica
                 .get_height()
@@ -70,14 +70,14 @@ impl<R: Replica> Driver<R> {
             let search_result = {
                 let _permit = self.context.config.search_permits.acquire().await;
                 self.context
-                    .sources
-                    .find_candidate(sources, minimum_height, Duration::MAX)
+                    .upstreams
+                    .find_candidate(upstreams, minimum_height, Duration::MAX)
                     .await
             };
-            let has_found_source = search_result.is_ok();
+            let has_found_upstream = search_result.is_ok();
             let (error, needs_backoff) = match search_result {
                 Ok(candidate) => {
-                    self.asked_sources.clear();
+                    self.asked_upstreams.clear();
                     self.search_failure_count = 0;
                     self.follow_until_failure(candidate).await
                 }
@@ -87,7 +87,7 @@ impl<R: Replica> Driver<R> {
             if self.context.config.connector.is_outdated() || !needs_backoff {
                 continue;
             }
-            if self.count_failure(has_found_source) {
+            if self.count_failure(has_found_upstream) {
                 self.outputs.try_send(Err(error)).ok();
             }
             sleep(add_jitter(self.backoff.record_failure())).await;
@@ -97,16 +97,16 @@ impl<R: Replica> Driver<R> {
     fn enter_newest_epoch(&mut self) {
         let config = &mut self.context.config;
         (config.connector, config.first_node) = (config.connector.to_newest_epoch(), None);
-        let rank_hasher = self.context.sources.rank_hasher.clone();
-        self.context.sources = Sources::new(config, &self.context.status, rank_hasher);
+        let rank_hasher = self.context.upstreams.rank_hasher.clone();
+        self.context.upstreams = Upstreams::new(config, &self.context.status, rank_hasher);
         self.backoff = SEARCH_BACKOFF;
-        self.asked_sources.clear();
+        self.asked_upstreams.clear();
     }
 
-    /// Enters the newest epoch if that has the node `source` with the same key and address, and
-    /// returns it by its index there. Other sources must pass a handshake of that epoch.
-    fn carry_source_over(&mut self, source: &Source) -> Option<Source> {
-        let Source::Node(node) = source else {
+    /// Enters the newest epoch if that has the node `upstream` with the same key and address, and
+    /// returns it by its index there. Other upstreams must pass a handshake of that epoch.
+    fn carry_upstream_over(&mut self, upstream: &Upstream) -> Option<Upstream> {
+        let Upstream::Node(node) = upstream else {
             return None;
         };
         let previous = self.context.config.connector.get_cluster().clone();
@@ -119,27 +119,27 @@ impl<R: Replica> Driver<R> {
         // A second epoch may arrive in between.
         find_node(&self.context.config.connector.to_newest_epoch())?;
         self.enter_newest_epoch();
-        find_node(&self.context.config.connector).map(Source::Node)
+        find_node(&self.context.config.connector).map(Upstream::Node)
     }
 
-    fn create_monitor(&self, source: &Source) -> Monitor {
+    fn create_monitor(&self, upstream: &Upstream) -> Monitor {
         Monitor::new(
-            Arc::clone(&self.context.sources),
-            source.clone(),
+            Arc::clone(&self.context.upstreams),
+            upstream.clone(),
             self.replica.get_height(),
             self.grace_period.get_delay(),
         )
     }
 
-    /// Counts a failed subscription if `has_found_source`, and otherwise a failed search. Returns
+    /// Counts a failed subscription if `has_found_upstream`, and otherwise a failed search. Returns
     /// whether the caller gets its error.
-    fn count_failure(&mut self, has_found_source: bool) -> bool {
+    fn count_failure(&mut self, has_found_upstream: bool) -> bool {
         let transfer = self.replica.get_transfer();
-        let is_immediate = !has_found_source && transfer.is_none();
+        let is_immediate = !has_found_upstream && transfer.is_none();
         if transfer.is_some_and(Transfer::take_growth) {
             self.failure_count = 0;
         }
-        let count = if has_found_source {
+        let count = if has_found_upstream {
             &mut self.failure_count
         } else {
             &mut self.search_failure_count
@@ -148,76 +148,81 @@ impl<R: Replica> Driver<R> {
         is_immediate || *count > REPORTED_FAILURE_COUNT
     }
 
-    /// Consecutive failed searches ask every source in turn, whatever its penalty.
-    fn select_search_sources(&mut self) -> Vec<Source> {
-        let mut sources = self.context.sources.list_sources();
-        if (sources.iter()).all(|source| self.asked_sources.contains(source)) {
-            self.asked_sources.clear();
+    /// Consecutive failed searches ask every upstream in turn, whatever its penalty.
+    fn select_search_upstreams(&mut self) -> Vec<Upstream> {
+        let mut upstreams = self.context.upstreams.list_upstreams();
+        if (upstreams.iter()).all(|upstream| self.asked_upstreams.contains(upstream)) {
+            self.asked_upstreams.clear();
         }
-        sources.sort_by_key(|source| self.asked_sources.contains(source));
-        sources.truncate(MAX_SEARCH_SOURCE_COUNT);
-        self.asked_sources.extend(sources.iter().cloned());
-        sources
+        upstreams.sort_by_key(|upstream| self.asked_upstreams.contains(upstream));
+        upstreams.truncate(MAX_SEARCH_UPSTREAM_COUNT);
+        self.asked_upstreams.extend(upstreams.iter().cloned());
+        upstreams
     }
 
     /// Follows `candidate` and then its replacements. Also returns whether to back off: the first
-    /// invalid data of a source says nothing about the others, and its penalty bounds the retries.
+    /// invalid data of an upstream says nothing about the others, and its penalty bounds the retries.
     async fn follow_until_failure(&mut self, mut candidate: Candidate) -> (Error, bool) {
         loop {
-            let mut source = candidate.source.clone();
-            let replacement = match self.follow_source(&mut source, candidate).await {
+            let mut upstream = candidate.upstream.clone();
+            let replacement = match self.follow_upstream(&mut upstream, candidate).await {
                 Ok(replacement) => replacement,
                 Err(failure) => {
-                    let was_penalized = self.context.sources.get_penalty_end(&source).is_some();
-                    self.context.sources.record_failure(&source, failure.kind);
-                    let is_invalid = failure.kind == FailureKind::InvalidResponse;
+                    let was_penalized = self.context.upstreams.get_penalty_end(&upstream).is_some();
                     self.context
-                        .status
-                        .send_modify(|status| status.invalid_source_count += u64::from(is_invalid));
-                    return (build_error(&source, &failure), was_penalized || !is_invalid);
+                        .upstreams
+                        .record_failure(&upstream, failure.kind);
+                    let is_invalid = failure.kind == FailureKind::InvalidResponse;
+                    self.context.status.send_modify(|status| {
+                        status.invalid_upstream_count += u64::from(is_invalid)
+                    });
+                    return (
+                        build_error(&upstream, &failure),
+                        was_penalized || !is_invalid,
+                    );
                 }
             };
             candidate = replacement.candidate;
             if replacement.is_current_behind {
-                self.context.sources.record_lag(&source);
+                self.context.upstreams.record_lag(&upstream);
                 self.grace_period.record_failure();
                 self.record_error(format!(
-                    "{source} did not deliver height {}, which {} has",
-                    candidate.height, candidate.source
+                    "{upstream} did not deliver height {}, which {} has",
+                    candidate.height, candidate.upstream
                 ));
             }
         }
     }
 
-    /// `source` starts as that of `candidate`, and follows its index through epoch changes.
-    async fn follow_source(
+    /// `upstream` starts as that of `candidate`, and follows its index through epoch changes.
+    async fn follow_upstream(
         &mut self,
-        source: &mut Source,
+        upstream: &mut Upstream,
         candidate: Candidate,
     ) -> Result<Replacement, NodeFailure> {
-        let (channel, mut monitor) = (candidate.channel, self.create_monitor(source));
+        let (channel, mut monitor) = (candidate.channel, self.create_monitor(upstream));
         let delta_base = self.replica.get_delta_base();
         let mut subscription = tokio::select! {
             result = Subscription::open(channel.clone(), delta_base, !R::HAS_TABLE) => result?,
             replacement = monitor.find_replacement() => return Ok(replacement),
         };
-        tracing::debug!(%source, "subscribed");
+        tracing::debug!(%upstream, "subscribed");
         subscription.shown_height = candidate.height;
         self.context.status.send_modify(|status| {
-            status.source = Some(source.clone());
+            status.upstream = Some(upstream.clone());
             status.subscription_count += 1;
         });
         self.context.channel.send_replace(Some(channel));
         let (stable_at, mut is_first) = (Instant::now() + STABLE_PERIOD, true);
         loop {
-            // A source is not behind while its updates wait for this follower.
+            // An upstream is not behind while its updates wait for this follower.
             let update = tokio::select! {
                 biased;
                 () = self.context.config.connector.wait_until_outdated() => {
-                    *source = (self.carry_source_over(source))
+                    *upstream = (self.carry_upstream_over(upstream))
                         .ok_or_else(|| NodeFailure::new(FailureKind::Unavailable, "its epoch has ended"))?;
-                    monitor = self.create_monitor(source);
-                    self.context.status.send_modify(|status| status.source = Some(source.clone()));
+                    monitor = self.create_monitor(upstream);
+                    self.context.status.send_modify(|status| status.upstream = Some(upstream.clone()));
                     continue;
                 }
                 result = subscription.receive_or_fail() => result?,
@@ -247,6 +252,6 @@ impl<R: Replica> Driver<R> {
         self.context.channel.send_replace(None);
         self.context
             .status
-            .send_modify(|status| (status.source, status.last_error) = (None, Some(message)));
+            .send_modify(|status| (status.upstream, status.last_error) = (None, Some(message)));
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! A slow system clock would make every view look new. So a follower also derives the cluster's time
 //! from the timestamps that it has received and from its monotonic clock, and uses the later time.
-//! A source that is cut off sends no new timestamp, so until views arrive, its clock counts too.
+//! An upstream that is cut off sends no new timestamp, so until views arrive, its clock counts too.
 
 use std::sync::OnceLock;
 use std::time::{Duration, Instant};
@@ -18,7 +18,7 @@ use crate::get_unix_time_us;
 /// exceeds the drift of a clock, and undoes a timestamp that was ahead.
 const DECAY_DIVISOR: u64 = 1000;
 /// The derived time is dropped once the timestamps have stayed this close to the system clock for this
-/// long, since the nodes' clocks may have been set back. A source that falls behind does not keep that pace.
+/// long, since the nodes' clocks may have been set back. An upstream that falls behind does not keep that pace.
 const MAX_AGREEING_OFFSET_US: u64 = 1_000_000;
 const MIN_AGREEMENT_DURATION: Duration = Duration::from_secs(10);
 
@@ -39,7 +39,7 @@ struct State {
     has_received_view: bool,
     /// An earlier run may have served a later view than any that this one has seen.
     may_be_rolled_back: bool,
-    /// With a slow clock, a single view that looks recent may be the last one of a source that is cut off.
+    /// With a slow clock, a single view that looks recent may be the last one of an upstream that is cut off.
     is_age_unknown: bool,
 }
 
@@ -81,7 +81,7 @@ impl Freshness {
         (self.read_clock)().saturating_sub(elapsed_us)
     }
 
-    /// Call it once a view from a source is served.
+    /// Call it once a view from an upstream is served.
     pub fn record_view(&self, view: &View) {
         self.record_timestamp(get_timestamp_us(view), Instant::now());
     }
@@ -117,15 +117,15 @@ impl Freshness {
         let state = self.state.lock();
         let derived_us = state.cluster_time_us + state.observed_at.elapsed().as_micros() as u64;
         let mut now_us = derived_us.max((self.read_clock)());
-        // Nothing is ready before the second view, so a source that lies can only overstate the age.
+        // Nothing is ready before the second view, so an upstream that lies can only overstate the age.
         if !state.has_received_view || state.is_age_unknown {
-            now_us = now_us.max(self.estimate_source_time_us().unwrap_or(0));
+            now_us = now_us.max(self.estimate_upstream_time_us().unwrap_or(0));
         }
         certificate.get_age(now_us)
     }
 
-    fn estimate_source_time_us(&self) -> Option<u64> {
-        let (time_us, received_at) = self.follower_status.get()?.borrow().source_time?;
+    fn estimate_upstream_time_us(&self) -> Option<u64> {
+        let (time_us, received_at) = self.follower_status.get()?.borrow().upstream_time?;
         Some(time_us.saturating_add(received_at.elapsed().as_micros() as u64))
     }
 
@@ -134,7 +134,7 @@ impl Freshness {
         if state.may_be_rolled_back {
             Err("no view that was proposed after this process started has arrived yet")
         } else if state.is_age_unknown {
-            Err("no second view has arrived yet, so the source may be cut off")
+            Err("no second view has arrived yet, so the upstream may be cut off")
         } else {
             Ok(())
         }
@@ -181,7 +181,7 @@ mod tests {
     }
 
     #[test]
-    fn follow_corrected_clocks_of_nodes_but_no_source_that_falls_behind() {
+    fn follow_corrected_clocks_of_nodes_but_no_upstream_that_falls_behind() {
         static CLOCK_US: AtomicU64 = AtomicU64::new(3_600_000_000);
         let build_freshness = || Freshness::with_clock(None, || CLOCK_US.load(Ordering::Relaxed));
         let offsets_s = [0, 60, 60].into_iter().chain([0; 11]);
@@ -189,7 +189,7 @@ mod tests {
             measure_derived_age_s(&build_freshness(), &CLOCK_US, offsets_s),
             0
         );
-        // The system clock is 60 s slow, and the source delivers the views at half their rate.
+        // The system clock is 60 s slow, and the upstream delivers the views at half their rate.
         let offsets_s = (-120..=120).rev().map(|half_seconds| half_seconds / 2);
         assert_eq!(
             measure_derived_age_s(&build_freshness(), &CLOCK_US, offsets_s),

@@ -1,6 +1,6 @@
 //! Follows the certified views of a cluster, from nodes or edge relays, and trusts neither.
 //!
-//! A background task subscribes to one source, verifies what it sends, and moves to another source
+//! A background task subscribes to one upstream, verifies what it sends, and moves to another upstream
 //! if it fails, sends invalid data or falls behind (`docs/protocol.md` section 8).
 
 mod batch;
@@ -10,10 +10,10 @@ mod freshness;
 mod monitor;
 mod replica;
 mod snapshot;
-mod source_addresses;
-mod sources;
 mod subscription;
 mod transfer;
+mod upstream_addresses;
+mod upstreams;
 
 use std::collections::HashSet;
 use std::hash::RandomState;
@@ -30,14 +30,14 @@ use tokio_util::task::AbortOnDropHandle;
 use self::driver::Driver;
 pub use self::freshness::Freshness;
 use self::replica::{CertificateReplica, Replica, TableReplica};
-pub use self::source_addresses::{SourceAddresses, watch_source_addresses};
-pub use self::sources::Source;
-use self::sources::{PROBE_TIMEOUT, Sources};
 pub use self::subscription::{Subscription, UnverifiedUpdate};
+pub use self::upstream_addresses::{UpstreamAddresses, watch_upstream_addresses};
+pub use self::upstreams::Upstream;
+use self::upstreams::{PROBE_TIMEOUT, Upstreams};
 use crate::client::failure::{FailureKind, NodeFailure};
 use crate::{Connector, Error, Result};
 
-/// Most concurrent searches for a source by the followers of one configuration.
+/// Most concurrent searches for an upstream by the followers of one configuration.
 const MAX_SEARCH_COUNT: usize = 64;
 /// Most concurrent comparison probes by the followers of one configuration.
 const MAX_COMPARISON_COUNT: usize = 4;
@@ -57,8 +57,8 @@ pub struct FollowerConfig {
     pub first_node: Option<NodeIndex>,
     /// Edge relays (`HOST:PORT`) to prefer over the connector's nodes.
     pub upstream_relays: Vec<String>,
-    /// Mean interval of comparisons with other sources while views are fresh. They find a source that
-    /// delays views by less than a second, and a preferred source that has returned.
+    /// Mean interval of comparisons with other upstreams while views are fresh. They find an upstream that
+    /// delays views by less than a second, and a preferred upstream that has returned.
     pub comparison_interval: Duration,
     /// Holds a [`curlew_storage::chunk_file::ChunkFile`], which the caller removes once it has stored the view.
     pub chunk_directory: Option<PathBuf>,
@@ -90,16 +90,16 @@ impl FollowerConfig {
 
     /// Fetches the cluster files up to `epoch`, of which the server at `channel` has shown a certificate.
     async fn fetch_epoch(&self, epoch: u64, channel: &Channel) -> Result<(), NodeFailure> {
-        let chain = self.connector.get_chain();
-        if epoch <= chain.get_newest().get_epoch() {
+        let history = self.connector.get_history();
+        if epoch <= history.get_newest().get_epoch() {
             return Ok(());
         }
-        let result = timeout(PROBE_TIMEOUT, chain.fetch_epoch(epoch, channel.clone())).await;
+        let result = timeout(PROBE_TIMEOUT, history.fetch_epoch(epoch, channel.clone())).await;
         result.map_err(|_| {
             let message = format!("no cluster file within {PROBE_TIMEOUT:?}");
             NodeFailure::new(FailureKind::Unreachable, message)
         })??;
-        if epoch > chain.get_newest().get_epoch() {
+        if epoch > history.get_newest().get_epoch() {
             return Err(NodeFailure::from_invalid_response(format!(
                 "it has no cluster file for its certificate of epoch {epoch}"
             )));
@@ -120,7 +120,7 @@ impl FollowerConfig {
     async fn verify_certificate(&self, wire: WireCertificate) -> Result<Certificate, NodeFailure> {
         self.connector
             .certificates
-            .verify_certificate(wire, &self.connector.get_chain().get_newest())
+            .verify_certificate(wire, &self.connector.get_history().get_newest())
             .await
     }
 }
@@ -129,24 +129,24 @@ impl FollowerConfig {
 #[derive(Clone, Debug, Default)]
 pub struct FollowerStatus {
     /// `None` between subscriptions.
-    pub source: Option<Source>,
-    /// The height of the first view of the last subscription that has delivered one. Its source may
+    pub upstream: Option<Upstream>,
+    /// The height of the first view of the last subscription that has delivered one. Its upstream may
     /// have held that view for any time, and has received each higher one since.
     pub initial_height: Height,
-    /// The Unix time in microseconds that a source last claimed, and when that answer arrived.
-    pub source_time: Option<(u64, Instant)>,
-    /// The sources that gave no answer when they were last asked.
-    pub unreachable_sources: HashSet<Source>,
+    /// The Unix time in microseconds that an upstream last claimed, and when that answer arrived.
+    pub upstream_time: Option<(u64, Instant)>,
+    /// The upstreams that gave no answer when they were last asked.
+    pub unreachable_upstreams: HashSet<Upstream>,
     /// Subscriptions opened.
     pub subscription_count: u64,
-    /// Subscriptions ended because their source sent invalid data.
-    pub invalid_source_count: u64,
+    /// Subscriptions ended because their upstream sent invalid data.
+    pub invalid_upstream_count: u64,
     /// Table transfers started.
     pub transfer_count: u64,
     /// Bytes of deltas and their certificates received.
     pub delta_bytes: u64,
     pub chunk_bytes: u64,
-    /// Why the last subscription ended, or the last search for a source failed.
+    /// Why the last subscription ended, or the last search for an upstream failed.
     pub last_error: Option<String>,
 }
 
@@ -171,7 +171,7 @@ impl Follower {
     /// Waits for a view above the previous one. A slow caller skips views. Cancel-safe.
     ///
     /// After a table transfer or a tombstone collection, `base` is the view's own height and `change` is empty. An error
-    /// reports that several sources in a row have failed: the follower keeps trying.
+    /// reports that several upstreams in a row have failed: the follower keeps trying.
     pub async fn receive_adoption(&mut self) -> Result<Adoption> {
         self.receive_output().await
     }
@@ -205,7 +205,7 @@ impl<T: Send + 'static> Follower<T> {
         let (channel_sender, channel) = watch::channel(None);
         let driver = Driver::new(
             Context {
-                sources: Sources::new(&config, &status_sender, RandomState::new()),
+                upstreams: Upstreams::new(&config, &status_sender, RandomState::new()),
                 config,
                 status: status_sender,
                 channel: channel_sender,
@@ -217,7 +217,7 @@ impl<T: Send + 'static> Follower<T> {
             outputs,
             status,
             channel,
-            _task: AbortOnDropHandle::new(tokio::spawn(driver.follow_sources())),
+            _task: AbortOnDropHandle::new(tokio::spawn(driver.follow_upstreams())),
         }
     }
 
@@ -234,7 +234,7 @@ struct Context {
     config: FollowerConfig,
     status: watch::Sender<FollowerStatus>,
     channel: watch::Sender<Option<Channel>>,
-    sources: Arc<Sources>,
+    upstreams: Arc<Upstreams>,
 }
 
 /// Spreads the timers of many followers.

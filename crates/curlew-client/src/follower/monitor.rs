@@ -1,6 +1,6 @@
-//! Decides when a follower leaves a source that has not failed.
+//! Decides when a follower leaves an upstream that has not failed.
 //!
-//! Silence alone proves nothing, since a cluster without a quorum certifies no views. A source is
+//! Silence alone proves nothing, since a cluster without a quorum certifies no views. An upstream is
 //! behind only if another one shows a valid certificate that it does not deliver in time.
 
 use std::sync::Arc;
@@ -11,38 +11,38 @@ use curlew_types::{Certificate, Height};
 use tokio::time::{Instant, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::sources::{Candidate, Source, Sources};
+use super::upstreams::{Candidate, Upstream, Upstreams};
 use super::{STABLE_PERIOD, add_jitter};
 use crate::get_unix_time_us;
 
-/// A view of this age starts comparisons with other sources. An idle, healthy cluster stays under 600 ms.
+/// A view of this age starts comparisons with other upstreams. An idle, healthy cluster stays under 600 ms.
 const STALE_AGE: Duration = Duration::from_secs(1);
 /// Mean delay after a comparison. It doubles until views have been fresh for [`STABLE_PERIOD`].
 const COMPARISON_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(16));
-/// A source that still delivers views is compared at a random time up to this long after they
+/// An upstream that still delivers views is compared at a random time up to this long after they
 /// become stale. Under overload they become stale for all followers at once.
-const MAX_LATE_SOURCE_DELAY: Duration = Duration::from_secs(8);
-/// Most time added to the grace period of a source that still delivers views.
+const MAX_LATE_UPSTREAM_DELAY: Duration = Duration::from_secs(8);
+/// Most time added to the grace period of an upstream that still delivers views.
 const MAX_GRACE_EXTENSION: Duration = Duration::from_millis(600);
-/// Most random sources asked when the current one is silent. All are faulty with probability 1/27.
+/// Most random upstreams asked when the current one is silent. All are faulty with probability 1/27.
 const SILENCE_PROBE_COUNT: usize = 3;
 
 enum State {
     Waiting,
     Probing(AbortOnDropHandle<Option<Candidate>>),
-    /// The current source has until the deadline to deliver the candidate's height.
+    /// The current upstream has until the deadline to deliver the candidate's height.
     Comparing(Candidate, Instant),
 }
 
 pub(super) struct Replacement {
     pub candidate: Candidate,
-    /// Otherwise the candidate is only a preferred source.
+    /// Otherwise the candidate is only a preferred upstream.
     pub is_current_behind: bool,
 }
 
 pub(super) struct Monitor {
-    sources: Arc<Sources>,
-    current: Source,
+    upstreams: Arc<Upstreams>,
+    current: Upstream,
     grace_period: Duration,
     height: Option<Height>,
     state: State,
@@ -51,24 +51,24 @@ pub(super) struct Monitor {
     /// Spaces the comparisons while the view stays stale.
     comparison_backoff: Backoff,
     backoff_end: Instant,
-    /// When the source counts as silent, unless it delivers another view.
+    /// When the upstream counts as silent, unless it delivers another view.
     silent_at: Instant,
     /// When `comparison_backoff` is reset, unless the view becomes stale.
     stable_at: Instant,
-    late_source_delay: Duration,
+    late_upstream_delay: Duration,
 }
 
 impl Monitor {
     pub fn new(
-        sources: Arc<Sources>,
-        current: Source,
+        upstreams: Arc<Upstreams>,
+        current: Upstream,
         height: Option<Height>,
         grace_period: Duration,
     ) -> Self {
         let now = Instant::now();
         Self {
-            routine_comparison_at: now + add_jitter(sources.get_comparison_interval()),
-            sources,
+            routine_comparison_at: now + add_jitter(upstreams.get_comparison_interval()),
+            upstreams,
             current,
             grace_period,
             height,
@@ -77,7 +77,7 @@ impl Monitor {
             comparison_backoff: COMPARISON_BACKOFF,
             silent_at: now + STALE_AGE,
             stable_at: now + STABLE_PERIOD,
-            late_source_delay: MAX_LATE_SOURCE_DELAY.mul_f64(rand::random()),
+            late_upstream_delay: MAX_LATE_UPSTREAM_DELAY.mul_f64(rand::random()),
             backoff_end: now,
         }
     }
@@ -97,12 +97,12 @@ impl Monitor {
         }
     }
 
-    /// Waits until another source should replace the current one. Cancel-safe.
+    /// Waits until another upstream should replace the current one. Cancel-safe.
     pub async fn find_replacement(&mut self) -> Replacement {
         loop {
             match &mut self.state {
                 State::Waiting => {
-                    let due_at = self.silent_at.min(self.stale_at + self.late_source_delay);
+                    let due_at = self.silent_at.min(self.stale_at + self.late_upstream_delay);
                     sleep_until(self.routine_comparison_at.min(due_at.max(self.backoff_end))).await;
                     self.state = State::Probing(self.spawn_probe());
                 }
@@ -111,7 +111,7 @@ impl Monitor {
                     let now = Instant::now();
                     self.backoff_end = now + add_jitter(self.comparison_backoff.record_failure());
                     self.routine_comparison_at =
-                        now + add_jitter(self.sources.get_comparison_interval());
+                        now + add_jitter(self.upstreams.get_comparison_interval());
                     self.state = candidate.map_or(State::Waiting, |candidate| {
                         State::Comparing(candidate, now + self.grace_period)
                     });
@@ -127,7 +127,9 @@ impl Monitor {
                     {
                         let is_current_behind = self.height < Some(candidate.height);
                         if is_current_behind
-                            || self.sources.is_preferred(&candidate.source, &self.current)
+                            || self
+                                .upstreams
+                                .is_preferred(&candidate.upstream, &self.current)
                         {
                             return Replacement {
                                 candidate,
@@ -140,10 +142,10 @@ impl Monitor {
         }
     }
 
-    /// Asks the best other source for a newer view, then random ones, since a whole region may lag or lie.
+    /// Asks the best other upstream for a newer view, then random ones, since a whole region may lag or lie.
     fn spawn_probe(&self) -> AbortOnDropHandle<Option<Candidate>> {
-        let mut others = self.sources.list_comparison_sources(&self.current);
-        // Faulty sources that fell silent together may each be slightly ahead of the previous one.
+        let mut others = self.upstreams.list_comparison_upstreams(&self.current);
+        // Faulty upstreams that fell silent together may each be slightly ahead of the previous one.
         let (random_count, max_age) = if Instant::now() >= self.silent_at {
             (SILENCE_PROBE_COUNT, STALE_AGE)
         } else {
@@ -154,9 +156,9 @@ impl Monitor {
             sequence: height.sequence.saturating_add(1),
             ..height
         });
-        let sources = Arc::clone(&self.sources);
+        let upstreams = Arc::clone(&self.upstreams);
         AbortOnDropHandle::new(tokio::spawn(async move {
-            sources
+            upstreams
                 .find_comparison_candidate(others, next_height.unwrap_or_default(), max_age)
                 .await
         }))

@@ -20,7 +20,7 @@ const MAX_DECODED_DELTA_BYTES: usize = 32 << 20;
 /// updates per second. It fetches a larger change in chunks, each of which has a proof.
 const MAX_DECODED_BATCH_BYTES: usize = 2 * MAX_DECODED_DELTA_BYTES;
 
-/// The state that a follower keeps across sources.
+/// The state that a follower keeps across upstreams.
 pub(super) trait Replica: Send + 'static {
     type Output: Send + 'static;
     const HAS_TABLE: bool;
@@ -76,7 +76,7 @@ impl Replica for CertificateReplica {
 
 pub(super) struct TableReplica {
     view: Option<View>,
-    /// Kept when its source fails, so that the next source sends only the rest.
+    /// Kept when its upstream fails, so that the next upstream sends only the rest.
     transfer: Option<Transfer>,
     /// Whether the deltas after `view` were too large to join without verification, or were incomplete.
     needs_transfer: bool,
@@ -122,7 +122,7 @@ impl Replica for TableReplica {
         let mut batch = Batch::collect_updates(update, subscription, context)?;
         let config = &context.config;
         (config.fetch_epoch(batch.get_height().epoch, &subscription.channel)).await?;
-        let newest = config.connector.get_chain().get_newest();
+        let newest = config.connector.get_history().get_newest();
         let cluster = newest.select_epoch(batch.certificate.header.cluster_hash);
         let minimum_epoch = cluster.get_file().get_minimum_table_epoch();
         self.transfer
@@ -182,7 +182,7 @@ impl Replica for TableReplica {
         })?;
         let view =
             View::new(certificate.clone(), table).map_err(|error| match needs_collection {
-                // A source that has missed the end of the epoch lacks some tombstones.
+                // An upstream that has missed the end of the epoch lacks some tombstones.
                 true => self.require_transfer(error),
                 false => NodeFailure::from_invalid_response(error),
             })?;

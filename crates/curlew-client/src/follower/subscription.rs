@@ -14,7 +14,7 @@ use crate::client::failure::NodeFailure;
 pub(super) const MAX_UNVERIFIED_BYTES: usize = 128 << 20;
 /// Largest message that a follower decodes. It fits any chunk.
 const MAX_MESSAGE_BYTES: usize = 4 << 20;
-/// Limit on one call to the current source.
+/// Limit on one call to the current upstream.
 pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A certificate, and the way from the previous update's table to the certified one.

@@ -3,8 +3,8 @@
 //! If the transfer starts at height H0 and every chunk is from a view in
 //! H0..=Hn, then the local table, the chunks and the deltas from H0 to Hn join to the table at Hn.
 //!
-//! A slow source cannot be told from a slow link. So a transfer that makes any progress ends early
-//! only if another source proves to be twice as fast.
+//! A slow upstream cannot be told from a slow link. So a transfer that makes any progress ends early
+//! only if another upstream proves to be twice as fast.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -22,20 +22,20 @@ use tokio::time::{Instant, timeout};
 use super::batch::{Batch, TransferOffer};
 use super::chunk_fetcher::{ChunkFetcher, Progress};
 use super::subscription::{Subscription, finish_call};
-use super::{Context, Source};
+use super::{Context, Upstream};
 use crate::client::failure::{FailureKind, NodeFailure};
 use crate::table_sync::join_chunks;
 
-/// A source that covers fewer records in one interval is raced against another over this many.
+/// An upstream that covers fewer records in one interval is raced against another over this many.
 const RACE_RECORD_COUNT: usize = 300_000;
 /// It doubles with each race, which bounds their share of a slow link.
 const RACE_INTERVAL: Backoff = Backoff::new(Duration::from_secs(3), STALL_TIMEOUT);
-/// Limit on the time without any chunk, if no other source is faster.
+/// Limit on the time without any chunk, if no other upstream is faster.
 const STALL_TIMEOUT: Duration = Duration::from_secs(200);
 /// A snapshot starts at the first key, and a busy server evicts that of a slow reader. So after this
 /// many interruptions a transfer compares its table, which keeps the chunks so far.
 const MAX_SNAPSHOT_ATTEMPT_COUNT: u32 = 2;
-/// Most sources that are asked for a certificate to find the other one of a race.
+/// Most upstreams that are asked for a certificate to find the other one of a race.
 const MAX_RIVAL_SEARCH_COUNT: usize = 16;
 
 pub(super) struct Transfer {
@@ -76,7 +76,7 @@ impl Transfer {
         }
     }
 
-    /// Returns true once whenever the table has grown by a full chunk. A source cannot cause that
+    /// Returns true once whenever the table has grown by a full chunk. An upstream cannot cause that
     /// more often than the size of the certified table allows.
     pub fn take_growth(&mut self) -> bool {
         let record_count = self.table.get_record_count();
@@ -109,9 +109,10 @@ impl Transfer {
         );
         fetcher.chunk_file = self.chunk_file.clone();
         let start_height = batch.get_height();
-        let race = wait_for_faster_source(&self.progress, &mut self.race_interval, |race_index| {
-            fetch_sample(race_index, start_height, context)
-        });
+        let race =
+            wait_for_faster_upstream(&self.progress, &mut self.race_interval, |race_index| {
+                fetch_sample(race_index, start_height, context)
+            });
         let transfer = async {
             let base = self.table.clone();
             tokio::select! {
@@ -130,8 +131,8 @@ impl Transfer {
                 Ok(()) => return Ok(self.table.clone()),
                 Err(failure) => failure,
             },
-            source = race => {
-                NodeFailure::new(FailureKind::Unavailable, format!("{source} delivers the table twice as fast"))
+            upstream = race => {
+                NodeFailure::new(FailureKind::Unavailable, format!("{upstream} delivers the table twice as fast"))
             }
             _ = wait_for_slowdown(&self.progress, 1, STALL_TIMEOUT) => {
                 NodeFailure::new(FailureKind::Unavailable, format!("no chunk arrived within {STALL_TIMEOUT:?}"))
@@ -167,13 +168,13 @@ async fn wait_for_slowdown(
     }
 }
 
-/// Returns the first source whose sample arrives at twice the rate of `progress`. That rate includes
-/// the interval before the race, or a faulty source would be fast only during races.
-async fn wait_for_faster_source<F: Future<Output = Option<Source>>>(
+/// Returns the first upstream whose sample arrives at twice the rate of `progress`. That rate includes
+/// the interval before the race, or a faulty upstream would be fast only during races.
+async fn wait_for_faster_upstream<F: Future<Output = Option<Upstream>>>(
     progress: &watch::Sender<Progress>,
     interval: &mut Backoff,
     fetch_sample: impl Fn(usize) -> F,
-) -> Source {
+) -> Upstream {
     loop {
         let start_count =
             wait_for_slowdown(progress, RACE_RECORD_COUNT, interval.get_delay()).await;
@@ -184,37 +185,38 @@ async fn wait_for_faster_source<F: Future<Output = Option<Source>>>(
             (slow_duration + started_at.elapsed())
                 .mul_f64(RACE_RECORD_COUNT as f64 / 2.0 / record_count as f64)
         };
-        if let Ok(Some(source)) = timeout(
+        if let Ok(Some(upstream)) = timeout(
             compute_max_race_duration().min(interval.get_delay()),
             sample,
         )
         .await
             && started_at.elapsed() < compute_max_race_duration()
         {
-            return source;
+            return upstream;
         }
     }
 }
 
-/// Downloads and discards [`RACE_RECORD_COUNT`] records, or a smaller table, from another source.
+/// Downloads and discards [`RACE_RECORD_COUNT`] records, or a smaller table, from another upstream.
 /// Each `race_index` starts at another one, since a rival may be faulty too.
 async fn fetch_sample(
     race_index: usize,
     minimum_height: Height,
     context: &Context,
-) -> Option<Source> {
+) -> Option<Upstream> {
     let (mut others, current) = (
-        context.sources.list_sources(),
-        context.status.borrow().source.clone(),
+        context.upstreams.list_upstreams(),
+        context.status.borrow().upstream.clone(),
     );
-    others.retain(|source| Some(source) != current.as_ref());
+    others.retain(|upstream| Some(upstream) != current.as_ref());
     let first_index = race_index.checked_rem(others.len())?;
     others.rotate_left(first_index);
     others.truncate(MAX_RIVAL_SEARCH_COUNT);
-    let rival = (context
-        .sources
-        .find_comparison_candidate(others, minimum_height, Duration::MAX))
-    .await?;
+    let rival =
+        (context
+            .upstreams
+            .find_comparison_candidate(others, minimum_height, Duration::MAX))
+        .await?;
     let mut subscription = Subscription::open(rival.channel, None, false).await.ok()?;
     let offer = TransferOffer::from_update(&subscription.receive_update().await.ok()?)?;
     let progress = watch::Sender::default();
@@ -224,7 +226,7 @@ async fn fetch_sample(
         result = fetcher.fetch_chunks(Table::default(), deltas) => result.ok()?,
         () = wait_for_records(&progress, RACE_RECORD_COUNT) => {}
     }
-    Some(rival.source)
+    Some(rival.upstream)
 }
 
 /// Adds updates to `batch` until it reaches `end_height`, or without one until a failure.
@@ -252,16 +254,16 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn leave_source_that_is_fast_only_during_races() {
+    async fn leave_upstream_that_is_fast_only_during_races() {
         let progress = &watch::Sender::<Progress>::default();
         let fetch_sample = |race_index| async move {
-            assert!(race_index < 5, "the source has won {race_index} races");
+            assert!(race_index < 5, "the upstream has won {race_index} races");
             progress.send_modify(|progress| progress.record_count += RACE_RECORD_COUNT);
             tokio::task::yield_now().await;
-            Some(Source::Node(1))
+            Some(Upstream::Node(1))
         };
         let mut interval = Backoff::new(Duration::from_millis(200), Duration::MAX);
-        let source = wait_for_faster_source(progress, &mut interval, fetch_sample);
-        assert_eq!(source.await, Source::Node(1));
+        let upstream = wait_for_faster_upstream(progress, &mut interval, fetch_sample);
+        assert_eq!(upstream.await, Upstream::Node(1));
     }
 }

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use curlew_client::follower::Source;
+use curlew_client::follower::Upstream;
 use curlew_client::get_unix_time_us;
 use curlew_edge::{Relay, RelayConfig};
 use curlew_server::ServerOptions;
@@ -49,10 +49,10 @@ pub async fn run_relays(directory: &Path, level_count: usize) -> Result<()> {
     let delays = join_all(relays.iter().map(record_delays_us)).await;
     let core_count = (read_process_cpu_s() - start_cpu_s) / start.elapsed().as_secs_f64();
     for (level, (relay, delays_us)) in relays.iter().zip(delays).enumerate() {
-        let source = relay.get_follower_status().source;
+        let upstream = relay.get_follower_status().upstream;
         ensure!(
-            level == 0 || matches!(source, Some(Source::Relay(_))),
-            "level {level} follows {source:?}, expected a relay"
+            level == 0 || matches!(upstream, Some(Upstream::Relay(_))),
+            "level {level} follows {upstream:?}, expected a relay"
         );
         let view_rate = delays_us.len() as f64 / DURATION.as_secs_f64();
         let delays = format_delays(delays_us);

@@ -24,7 +24,7 @@ pub(super) fn start_server(
     let build_tls_config = |connector: &Connector| {
         tls::build_server_config(connector.get_cluster(), connector.get_credential())
     };
-    let routes = Routes::new(ClusterFilesServer::new(connector.get_chain().clone()));
+    let routes = Routes::new(ClusterFilesServer::new(connector.get_history().clone()));
     let publisher = state.publisher.clone();
     let routes = add_health_service(routes, move |service| {
         matches!(service, "" | views_server::SERVICE_NAME).then(|| state.check_readiness().is_ok())

@@ -138,7 +138,7 @@ async fn get_status(state: SharedState) -> Reply {
         "installed_age_ms": installed.map(|view| state.freshness.get_certificate_age(&view).as_millis() as u64),
         "ready": state.check_readiness().is_ok(),
         "route_count": view.as_ref().map(|view| view.get_table().get_route_count()),
-        "source": follower.source.map(|source| source.to_string()),
+        "source": follower.upstream.map(|upstream| upstream.to_string()),
         "last_error": state.get_last_error(),
         "down_next_hops": *resolver.down_next_hops,
         "failed_gateways": Vec::from_iter(resolver.failed_gateways.iter().map(|(address, _)| address)),

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use curlew_client::Connector;
-use curlew_client::chain::ClusterChain;
+use curlew_client::configuration_history::ConfigurationHistory;
 use curlew_client::follower::{Follower, FollowerStatus};
 use curlew_server::build_initial_adoption;
 use curlew_storage::view_store::ViewStore;
@@ -24,9 +24,9 @@ use super::State;
 /// Pause after a failed write. The retry of a view writes a whole snapshot.
 pub(super) const RETRY_DELAY: Duration = Duration::from_secs(1);
 
-/// A starting relay serves its stored view once its sources have sent no chunk for this long.
+/// A starting relay serves its stored view once its upstreams have sent no chunk for this long.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(3);
-/// Limit on the whole wait, which a faulty source could otherwise extend.
+/// Limit on the whole wait, which a faulty upstream could otherwise extend.
 const MAX_CATCH_UP_DURATION: Duration = Duration::from_secs(30);
 
 /// The key of the view's files in [`State::storage_errors`].
@@ -36,7 +36,7 @@ const SUBJECT: &str = "the view";
 #[derive(Default)]
 struct Inbox {
     adoption: watch::Sender<Option<Adoption>>,
-    /// Notified when no source has a view.
+    /// Notified when no upstream has a view.
     failure: Notify,
     /// Set once the relay serves a view.
     is_forwarding: AtomicBool,
@@ -65,7 +65,7 @@ impl Inbox {
 pub(super) struct Installer {
     state: Arc<State>,
     inbox: Arc<Inbox>,
-    chain: ClusterChain,
+    history: ConfigurationHistory,
     store: ViewStore,
     /// A damaged store may also hold an outdated `served_height`.
     needs_new_view: bool,
@@ -82,7 +82,7 @@ impl Installer {
     /// Drops `catch_up` once it serves the view of `store` or a later one, or at once without such a view.
     pub fn new(
         state: Arc<State>,
-        chain: ClusterChain,
+        history: ConfigurationHistory,
         store: ViewStore,
         catch_up: oneshot::Sender<()>,
     ) -> Self {
@@ -99,7 +99,7 @@ impl Installer {
             served_height: store.get_served_height(),
             catch_up: is_intact.then_some(catch_up),
             inbox: Arc::default(),
-            chain,
+            history,
             store,
             unstored: None,
         }
@@ -169,7 +169,7 @@ impl Installer {
         Ok(task.await?)
     }
 
-    /// A slow clock makes an old view look new, but a source that is cut off sends no second view.
+    /// A slow clock makes an old view look new, but an upstream that is cut off sends no second view.
     fn is_new(&self, view: &View) -> bool {
         let initial_height = self.state.follower_status.borrow().initial_height;
         (self.served_height).is_some_and(|height| view.get_height() >= height)
@@ -206,7 +206,7 @@ impl Installer {
         self.catch_up = None;
     }
 
-    fn serve_view(&self, adoption: Adoption, is_from_source: bool) {
+    fn serve_view(&self, adoption: Adoption, is_from_upstream: bool) {
         let view = adoption.view.clone();
         if adoption.base == view.get_height() {
             let (route_count, age_ms) = (
@@ -216,14 +216,14 @@ impl Installer {
             tracing::info!(height = %view.get_height(), route_count, age_ms, "table loaded");
         }
         self.inbox.is_forwarding.store(true, Ordering::Relaxed);
-        let cluster = self.chain.get_newest();
+        let cluster = self.history.get_newest();
         let table = SelectedTable::from_view(&view, &cluster, &self.state.reader);
         self.state
             .selection
             .send_replace(Some((view.clone(), table)));
         self.state.publisher.set_cluster(cluster);
         self.state.publisher.publish(adoption);
-        if is_from_source {
+        if is_from_upstream {
             self.state.freshness.record_view(&view);
         }
         self.state.views.send_replace(Some(view));

@@ -33,7 +33,7 @@ pub(super) fn build_registry(state: &State) -> Registry {
 
     let mut gauges = vec![
         ("ready", "1 while the readiness check passes", f64::from(state.check_readiness().is_ok())),
-        ("subscribed", "1 while the relay has a source", follower.source.is_some().into()),
+        ("subscribed", "1 while the relay has an upstream", follower.upstream.is_some().into()),
         ("down_next_hops", "Next hops reported as down", state.resolver.borrow().down_next_hops.len() as f64),
         ("failed_gateways", "Gateways that answer no neighbor request", state.resolver.borrow().failed_gateways.len() as f64),
         ("kernel_routes", "Routes installed in the kernel", kernel.route_count as f64),
@@ -55,7 +55,7 @@ pub(super) fn build_registry(state: &State) -> Registry {
     }
     for (name, help, value) in [
         ("subscriptions", "Subscriptions opened", follower.subscription_count),
-        ("invalid_sources", "Subscriptions ended by invalid data", follower.invalid_source_count),
+        ("invalid_sources", "Subscriptions ended by invalid data", follower.invalid_upstream_count),
         ("transfers", "Table transfers started", follower.transfer_count),
         ("received_delta_bytes", "Bytes of deltas and certificates received", follower.delta_bytes),
         ("received_chunk_bytes", "Bytes of chunks received", follower.chunk_bytes),

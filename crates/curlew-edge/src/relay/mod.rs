@@ -72,12 +72,12 @@ pub struct RelayConfig {
     /// Keeps a Linux routing table equal to the view.
     pub kernel: Option<KernelConfig>,
     /// Further destinations that no kernel route of the relay takes, such as a tunnel's endpoints.
-    /// Without any, the relay refuses a host on which a tunnel may lead to its sources.
+    /// Without any, the relay refuses a host on which a tunnel may lead to its upstreams.
     pub control_prefixes: Vec<Prefix>,
 }
 
 impl RelayConfig {
-    /// Longer than a proposer change followed by a change of source.
+    /// Longer than a proposer change followed by a change of upstream.
     pub const DEFAULT_MAX_AGE: Duration = Duration::from_secs(5);
 
     /// A relay with no listener, probe or kernel table.
@@ -169,13 +169,13 @@ impl State {
         false
     }
 
-    /// Errors that persist take precedence over the reason for the last change of source.
+    /// Errors that persist take precedence over the reason for the last change of upstream.
     fn get_last_error(&self) -> Option<String> {
         let storage_error = self.storage_errors.lock().values().next_back().cloned();
         let follower = self.follower_status.borrow().clone();
         let kernel = self.kernel_status.lock();
         let kernel_error = kernel.last_error.clone().or(kernel.tunnel_error.clone());
-        storage_error.or(match follower.source {
+        storage_error.or(match follower.upstream {
             Some(_) => kernel_error.or(follower.last_error),
             None => follower.last_error.or(kernel_error),
         })
@@ -193,7 +193,7 @@ pub struct Relay {
 
 impl Relay {
     /// Returns once the stored view, if any, or a later one is served. It needs no node, but first
-    /// catches up with a reachable source, for up to 30 s.
+    /// catches up with a reachable upstream, for up to 30 s.
     pub async fn start(config: RelayConfig) -> Result<Self> {
         let (relay, catch_up) = Self::start_tasks(config).await?;
         catch_up.await.ok();
@@ -210,7 +210,7 @@ impl Relay {
         identity.check_fields()?;
         config.follower.chunk_directory = Some(config.data_directory.clone());
         let connector = config.follower.get_connector().clone();
-        // The chain's files in this directory are named only by their epoch.
+        // The history's files in this directory are named only by their epoch.
         let (directory, cluster) = (
             config.data_directory.clone(),
             connector.get_cluster().clone(),
@@ -218,16 +218,16 @@ impl Relay {
         let check_cluster = move || ViewStore::check_cluster(&directory, &cluster);
         (spawn_blocking(check_cluster).await).map_err(io::Error::from)??;
         let upstream_fetches = (config.follower.upstream_relays.iter())
-            .filter(|_| !connector.get_chain().is_complete())
+            .filter(|_| !connector.get_history().is_complete())
             .map(|address| connector.fetch_files_from(address));
         let upstream_fetches = futures::future::join_all(upstream_fetches);
-        tokio::join!(connector.complete_chain(), upstream_fetches);
-        let chain = connector.get_chain().clone();
-        let cluster = chain.get_newest();
+        tokio::join!(connector.complete_history(), upstream_fetches);
+        let history = connector.get_history().clone();
+        let cluster = history.get_newest();
         let open_files = move || {
             let directory = &config.data_directory;
             let store = ViewStore::open(directory, &cluster)?;
-            if let Err(error) = chain.store_known_files() {
+            if let Err(error) = history.store_known_files() {
                 tracing::warn!(%error, "cannot store cluster_file in state_directory");
             }
             Ok::<_, Error>((
@@ -313,14 +313,14 @@ impl Relay {
         let (catch_up_sender, catch_up) = oneshot::channel();
         let installer = Installer::new(
             Arc::clone(&state),
-            connector.get_chain().clone(),
+            connector.get_history().clone(),
             store,
             catch_up_sender,
         );
         relay
             .tasks
             .spawn(installer.install_views(follower, connector, relay.shutdown.clone()));
-        relay.spawn_task(log_source_changes(state.follower_status.clone()));
+        relay.spawn_task(log_upstream_changes(state.follower_status.clone()));
         for target in config.probes {
             let state = Arc::clone(&state);
             relay.spawn_task(async move { state.health.probe_next_hop(target).await });
@@ -483,11 +483,11 @@ async fn bind_listener(
 }
 
 /// Fails only if the follower's task has ended.
-async fn log_source_changes(mut statuses: watch::Receiver<FollowerStatus>) -> io::Result<()> {
+async fn log_upstream_changes(mut statuses: watch::Receiver<FollowerStatus>) -> io::Result<()> {
     let mut logged = FollowerStatus::default();
     loop {
         let has_changed = |status: &FollowerStatus| {
-            status.source != logged.source || status.last_error != logged.last_error
+            status.upstream != logged.upstream || status.last_error != logged.last_error
         };
         let status = statuses
             .wait_for(has_changed)
@@ -499,10 +499,10 @@ async fn log_source_changes(mut statuses: watch::Receiver<FollowerStatus>) -> io
             .as_ref()
             .filter(|_| status.last_error != logged.last_error)
         {
-            tracing::warn!(reason, "searching for a source");
+            tracing::warn!(reason, "searching for an upstream");
         }
-        if let Some(source) = &status.source {
-            tracing::info!(%source, "following");
+        if let Some(upstream) = &status.upstream {
+            tracing::info!(%upstream, "following");
         }
         logged = status;
     }

@@ -29,7 +29,7 @@ async fn serve_stored_view_of_earlier_epoch_after_restart() {
 async fn keep_subscription_and_table_through_epoch_change_and_collection() {
     let (mut fixture, server) = start_cluster();
     let cluster = fixture.connector.get_cluster().clone();
-    // This connector has its own chain of cluster files.
+    // This connector has its own configuration history.
     let connector = Connector::new(cluster, fixture.connector.get_credential().clone(), None);
     let mut follower = Follower::start(FollowerConfig::new(connector.unwrap()), None);
     let view = fixture.publish_view(&[&server], generate_routes(1, 0..10));
@@ -45,7 +45,12 @@ async fn keep_subscription_and_table_through_epoch_change_and_collection() {
     fixture.publish_view(&[], withdrawal.clone());
     let file = fixture.sign_next_file(|file| file.minimum_request_epoch = file.epoch);
     fixture.table = fixture.table.remove_tombstones(file.epoch);
-    fixture.connector.get_chain().add_file(file).await.unwrap();
+    fixture
+        .connector
+        .get_history()
+        .add_file(file)
+        .await
+        .unwrap();
     fixture.connector = fixture.connector.to_newest_epoch();
     let view = fixture.publish_view(&[], Delta::default());
     let change = Change::Delta(withdrawal.into());
@@ -64,14 +69,22 @@ async fn keep_subscription_and_table_through_epoch_change_and_collection() {
     fixture.publish_view(&[], parse_routes(4, &["10.0.0.2/32"]));
     let file = fixture.sign_next_file(|file| file.minimum_request_epoch = file.epoch);
     fixture.table = fixture.table.remove_tombstones(file.epoch);
-    fixture.connector.get_chain().add_file(file).await.unwrap();
+    fixture
+        .connector
+        .get_history()
+        .add_file(file)
+        .await
+        .unwrap();
     fixture.connector = fixture.connector.to_newest_epoch();
     let adoption = fixture.certify_view(Delta::default());
     let view = adoption.view.clone();
     server.publisher.publish(Adoption { base, ..adoption });
     follow_to_view(&mut follower, &view).await;
     let status = follower.watch_status().borrow().clone();
-    assert_eq!((status.transfer_count, status.invalid_source_count), (2, 0));
+    assert_eq!(
+        (status.transfer_count, status.invalid_upstream_count),
+        (2, 0)
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -204,7 +217,12 @@ async fn follow_upstream_relay_through_epoch_change_and_collection_without_trans
     wait_for_install(&upstream, &view).await;
     let file = fixture.sign_next_file(|file| file.minimum_request_epoch = file.epoch);
     fixture.table = fixture.table.remove_tombstones(file.epoch);
-    fixture.connector.get_chain().add_file(file).await.unwrap();
+    fixture
+        .connector
+        .get_history()
+        .add_file(file)
+        .await
+        .unwrap();
     fixture.connector = fixture.connector.to_newest_epoch();
     let view = fixture.publish_view(&[&server], Delta::default());
     wait_for_install(&upstream, &view).await;

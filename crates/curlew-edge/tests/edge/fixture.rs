@@ -142,7 +142,7 @@ impl Fixture {
             (file.format_version, file.max_origin_id) = (3, 3);
             file.origins = (1..=3).map(build_origin).collect();
         });
-        self.connector.get_chain().add_file(file).await.unwrap();
+        self.connector.get_history().add_file(file).await.unwrap();
         self.connector = self.connector.to_newest_epoch();
     }
 
@@ -156,7 +156,9 @@ impl Fixture {
     pub fn start_server(&self, node: usize, options: ServerOptions) -> Server {
         let (listener, tls_config) = self.listen_as_node(node);
         let publisher = ViewPublisher::new();
-        let routes = Routes::new(ClusterFilesServer::new(self.connector.get_chain().clone()));
+        let routes = Routes::new(ClusterFilesServer::new(
+            self.connector.get_history().clone(),
+        ));
         let routes = add_health_service(routes, |_| Some(true));
         let server = GrpcServer::start(listener, tls_config, &publisher, routes, options);
         Server {

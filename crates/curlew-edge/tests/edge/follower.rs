@@ -1,6 +1,6 @@
 use curlew_client::Error;
 use curlew_client::follower::{
-    CertificateFollower, Follower, FollowerConfig, FollowerStatus, Source,
+    CertificateFollower, Follower, FollowerConfig, FollowerStatus, Upstream,
 };
 use curlew_server::ServerOptions;
 use curlew_table::{Delta, MAX_CHUNK_RECORD_COUNT};
@@ -38,7 +38,7 @@ async fn load_table_while_it_changes() {
     .await;
     assert_eq!(adoption.base, view.get_height());
     assert!(adoption.change.iter_records().eq(delta.iter()));
-    assert_eq!(get_status(&follower).invalid_source_count, 0);
+    assert_eq!(get_status(&follower).invalid_upstream_count, 0);
     wait_until(async || server.publisher.get_metrics().transfers.get() == 0).await;
 }
 
@@ -58,7 +58,7 @@ async fn fetch_only_differences_past_retention() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn resume_transfer_from_another_source() {
+async fn resume_transfer_from_another_upstream() {
     let mut fixture = Fixture::new();
     let view = fixture.publish_view(&[], generate_routes(1, 0..60_000));
     let _faulty_server = start_faulty_server(&fixture, &view, Fault::InterruptedTransfer(6));
@@ -83,7 +83,7 @@ async fn resume_transfer_from_another_source() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn leave_source_that_sends_invalid_data() {
+async fn leave_upstream_that_sends_invalid_data() {
     for fault in [
         Fault::ForgedDelta,
         Fault::MalformedDelta,
@@ -100,7 +100,7 @@ async fn leave_source_that_sends_invalid_data() {
         let view = fixture.publish_view(&[], generate_routes(2, 0..10));
         let _faulty_server = start_faulty_server(&fixture, &view, fault);
         let mut follower = fixture.start_follower(Some(held_view));
-        wait_until(async || get_status(&follower).invalid_source_count > 0).await;
+        wait_until(async || get_status(&follower).invalid_upstream_count > 0).await;
         assert!(
             !matches!(follower.receive_adoption().now_or_never(), Some(Ok(_))),
             "{fault:?}"
@@ -141,7 +141,7 @@ async fn fetch_chunks_if_honest_delta_exceeds_memory_limit() {
     follow_to_view(&mut follower, &view).await;
     let status = get_status(&follower);
     assert!(status.chunk_bytes > 0);
-    assert_eq!(status.invalid_source_count, 0);
+    assert_eq!(status.invalid_upstream_count, 0);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -155,19 +155,19 @@ async fn omit_records_that_root_does_not_cover() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn leave_source_that_shows_certificate_and_withholds_table() {
+async fn leave_upstream_that_shows_certificate_and_withholds_table() {
     let mut fixture = Fixture::new();
     let adoption = fixture.certify_view(generate_routes(1, 0..10));
     let _faulty_server = start_faulty_server(&fixture, &adoption.view, Fault::Silence);
     let mut follower = fixture.start_follower(None);
-    wait_until(async || get_status(&follower).source == Some(Source::Node(0))).await;
+    wait_until(async || get_status(&follower).upstream == Some(Upstream::Node(0))).await;
     let server = fixture.start_server(1, build_options());
     server.publisher.publish(adoption.clone());
     follow_to_view(&mut follower, &adoption.view).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn leave_stale_source_and_then_stopped_source() {
+async fn leave_stale_upstream_and_then_stopped_upstream() {
     let (mut fixture, first_server) = start_cluster();
     let mut follower = fixture.start_follower(None);
     let mut certificate_follower =
@@ -231,7 +231,7 @@ async fn load_many_followers_through_one_transfer_slot() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn leave_source_that_sends_chunks_slowly() {
+async fn leave_upstream_that_sends_chunks_slowly() {
     let mut fixture = Fixture::new();
     let adoption = fixture.certify_view(generate_routes(1, 0..20_000));
     let _faulty_server = start_faulty_server(&fixture, &adoption.view, Fault::SlowTransfer(8));
@@ -245,7 +245,7 @@ async fn leave_source_that_sends_chunks_slowly() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn keep_slow_source_while_no_other_is_faster() {
+async fn keep_slow_upstream_while_no_other_is_faster() {
     let mut fixture = Fixture::new();
     let view = fixture.publish_view(&[], generate_routes(1, 0..20_000));
     let _servers = [0, 1].map(|node| {
@@ -283,13 +283,13 @@ async fn move_all_followers_of_stopped_node_to_one_node() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn skip_sources_that_fell_silent_slightly_later() {
+async fn skip_upstreams_that_fell_silent_slightly_later() {
     let (mut fixture, server) = start_cluster();
     fixture.view_age_us = 5_000_000;
     let mut follower = fixture.start_follower(None);
     let view = fixture.publish_view(&[&server], generate_routes(1, 0..10));
     follow_to_view(&mut follower, &view).await;
-    // The source counts as silent from here on.
+    // The upstream counts as silent from here on.
     tokio::time::sleep(std::time::Duration::from_secs(2)).await;
     let adoptions = [1, 2, 3].map(|node| (node, fixture.certify_view(Delta::default())));
     let expected = adoptions[2].1.view.clone();
@@ -355,9 +355,9 @@ async fn report_error_once_interrupted_transfer_stops_growing() {
     tokio::join!(check_error(false), check_error(true));
 }
 
-/// With a backoff after each source, this would take about three minutes.
+/// With a backoff after each upstream, this would take about three minutes.
 #[tokio::test(flavor = "multi_thread")]
-async fn pass_over_many_forging_sources_without_backoff() {
+async fn pass_over_many_forging_upstreams_without_backoff() {
     let mut fixture = Fixture::new();
     let view = fixture.publish_view(&[], generate_routes(1, 0..10));
     let (listener, connector) = (fixture.listen_as_node(0).0, &fixture.connector);
@@ -367,15 +367,15 @@ async fn pass_over_many_forging_sources_without_backoff() {
             .unwrap();
     let _faulty_relay = serve_faulty_view(listener, tls_config, &view, Fault::ForgedCertificate);
     let mut config = FollowerConfig::new(fixture.connector.clone());
-    // Leading zeros make one server count as 60 sources.
+    // Leading zeros make one server count as 60 upstreams.
     config.upstream_relays =
         Vec::from_iter((5..65).map(|width| format!("127.0.0.1:{port:0width$}")));
     let follower = Follower::start(config, None);
-    wait_until(async || get_status(&follower).invalid_source_count >= 60).await;
+    wait_until(async || get_status(&follower).invalid_upstream_count >= 60).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn retry_penalized_source_behind_many_unreachable_sources() {
+async fn retry_penalized_upstream_behind_many_unreachable_upstreams() {
     let mut fixture = Fixture::new();
     let view = fixture.publish_view(&[], generate_routes(1, 0..10));
     let faulty_server = start_faulty_server(&fixture, &view, Fault::ForgedCertificate);
@@ -384,7 +384,7 @@ async fn retry_penalized_source_behind_many_unreachable_sources() {
     config.upstream_relays =
         Vec::from_iter((closed_ports.iter()).map(|port| get_address(port).to_string()));
     let mut follower = Follower::start(config, None);
-    wait_until(async || get_status(&follower).invalid_source_count > 0).await;
+    wait_until(async || get_status(&follower).invalid_upstream_count > 0).await;
 
     drop(faulty_server);
     let server = fixture.start_server(0, build_options());
@@ -394,7 +394,7 @@ async fn retry_penalized_source_behind_many_unreachable_sources() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn return_to_restarted_node_of_same_tier() {
-    // Node 0 stays down, so all sources are outside the followers' region.
+    // Node 0 stays down, so all upstreams are outside the followers' region.
     let mut fixture = Fixture::new();
     let mut servers =
         Vec::from_iter((1..4).map(|node| fixture.start_server(node, build_options())));

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use curlew_client::follower::Source;
+use curlew_client::follower::Upstream;
 use curlew_edge::Relay;
 use curlew_table::Delta;
 use serde_json::{Value, json};
@@ -95,7 +95,7 @@ async fn report_ready_only_after_second_view() {
     let mut config = fixture.build_relay_config(&directory);
     config.max_age = Duration::MAX;
     let relay = Relay::start(config).await.unwrap();
-    // With a slow clock, the last view of a cut-off source can have the current time too.
+    // With a slow clock, the last view of a cut-off upstream can have the current time too.
     for expected_status in [503, 200] {
         wait_for_install(&relay, &fixture.publish_view(&[&server], Delta::default())).await;
         assert_eq!(get_path(&relay, "/ready").await.0, expected_status);
@@ -131,13 +131,13 @@ async fn report_growing_age_with_slow_clock() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn report_age_of_cut_off_source_after_start_with_slow_clock() {
+async fn report_age_of_cut_off_upstream_after_start_with_slow_clock() {
     const HOUR_MS: u64 = 3_600_000;
     let (mut fixture, directory) = (Fixture::new(), tempdir().unwrap());
-    // The source was cut off an hour ago, and the relay's clock is an hour slow.
+    // The upstream was cut off an hour ago, and the relay's clock is an hour slow.
     let view = fixture.publish_view(&[], Delta::default());
     let time_us = view.get_certificate().get_header().timestamp_us + HOUR_MS * 1000;
-    let source = start_faulty_server(&fixture, &view, Fault::CutOff(time_us));
+    let upstream = start_faulty_server(&fixture, &view, Fault::CutOff(time_us));
     let get_age_ms = async |relay: &Relay| {
         let (_, body) = get_path(relay, "/v1/status").await;
         body["age_ms"].as_u64().unwrap()
@@ -155,8 +155,8 @@ async fn report_age_of_cut_off_source_after_start_with_slow_clock() {
     let relay = Relay::start(config).await.unwrap();
     wait_until(async || get_age_ms(&relay).await >= HOUR_MS).await;
 
-    // The source may have lied, so its time must not outlast the arrival of views.
-    drop(source);
+    // The upstream may have lied, so its time must not outlast the arrival of views.
+    drop(upstream);
     let server = fixture.start_server(1, build_options());
     wait_until(async || {
         fixture.publish_view(&[&server], Delta::default());
@@ -251,7 +251,7 @@ async fn follow_upstream_relay_and_fall_back_to_node() {
     let upstream = Relay::start(config).await.unwrap();
     let upstream_address = upstream.get_grpc_address().unwrap().to_string();
 
-    // Node 1 is not running yet, so the upstream relay is the only source.
+    // Node 1 is not running yet, so the upstream relay is the only upstream.
     fixture.connector = fixture.connector.clone().with_pinned_node(1).unwrap();
     let mut config = fixture.build_relay_config(directory.path().join("downstream"));
     config.follower.upstream_relays = vec![upstream_address.clone()];
@@ -265,8 +265,8 @@ async fn follow_upstream_relay_and_fall_back_to_node() {
     }
     let status = relay.get_follower_status();
     assert_eq!(
-        (status.source, status.transfer_count),
-        (Some(Source::Relay(upstream_address)), 1)
+        (status.upstream, status.transfer_count),
+        (Some(Upstream::Relay(upstream_address)), 1)
     );
 
     let second_server = fixture.start_server(1, build_options());

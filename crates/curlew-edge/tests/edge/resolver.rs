@@ -370,7 +370,7 @@ async fn keep_path_to_nodes_of_next_epoch_in_policy_table() {
     let connector = router.config.follower.get_connector();
     let address = "203.0.113.1:1".parse().unwrap();
     let file = (router.fixture).sign_next_file(|file| file.nodes[1].api_address = address);
-    connector.get_chain().add_file(file).await.unwrap();
+    connector.get_history().add_file(file).await.unwrap();
     wait_for_kernel("203.0.113.1", "10.0.0.1").await;
     wait_for_kernel("198.51.100.1", "10.0.1.9").await;
 }

@@ -3,7 +3,7 @@ use std::fs;
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 
-use curlew_client::chain::{ClusterChain, save_files};
+use curlew_client::configuration_history::{ConfigurationHistory, save_files};
 use curlew_edge::{Relay, RelayConfig};
 use curlew_table::Delta;
 use curlew_types::frame::{FileFormat, Framing};
@@ -460,8 +460,11 @@ async fn keep_files_after_start_with_file_of_other_cluster() {
     // With the file of epoch 2, a relay also fetches that of epoch 1.
     for epoch in [1, 2] {
         let trusted = Cluster::from_toml(&other.connector.get_cluster().to_toml()).unwrap();
-        let chain = ClusterChain::load(trusted, directory.path());
-        let config = RelayConfig::new(other.connector.clone().with_chain(chain), directory.path());
+        let history = ConfigurationHistory::load(trusted, directory.path());
+        let config = RelayConfig::new(
+            other.connector.clone().with_history(history),
+            directory.path(),
+        );
         let error = Relay::start(config).await.err().unwrap();
         assert!(error.to_string().contains("cluster_id"), "{error}");
         assert!(

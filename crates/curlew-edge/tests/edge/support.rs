@@ -35,7 +35,7 @@ impl Fixture {
     /// Later views are of the next epoch, whose file all servers hold.
     pub async fn change_epoch(&mut self) {
         let file = self.sign_next_file(|_| {});
-        self.connector.get_chain().add_file(file).await.unwrap();
+        self.connector.get_history().add_file(file).await.unwrap();
         self.connector = self.connector.to_newest_epoch();
     }
 

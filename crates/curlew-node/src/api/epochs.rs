@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use curlew_client::chain::ClusterChain;
+use curlew_client::configuration_history::ConfigurationHistory;
 use curlew_protocol::{Decided, Event, Role};
 use curlew_rpc::proto::epochs_server::{Epochs, EpochsServer};
 use curlew_rpc::proto::{self, COORDINATOR_TOKEN_KEY, CertifiedDelta};
@@ -49,7 +49,7 @@ pub(crate) enum Participant {
 pub(crate) struct EpochsService {
     pub config: Arc<NodeConfig>,
     pub cluster: Arc<Cluster>,
-    pub chain: ClusterChain,
+    pub history: ConfigurationHistory,
     pub keys: Arc<NodeKeys>,
     pub boot_nonce: BootNonce,
     pub participant: Participant,
@@ -154,7 +154,7 @@ impl EpochsService {
         let (decided, _) = self.get_decided()?;
         if decided.get_height() < self.cluster.get_starting_height() {
             let previous =
-                previous_view::load_view(&self.config.data_directory, &self.chain.get_newest())?;
+                previous_view::load_view(&self.config.data_directory, &self.history.get_newest())?;
             return Ok(previous.map(|previous| (previous.view, previous.pending)));
         }
         let is_lost = self.is_lost_member() || matches!(self.participant, Participant::Standby(_));
@@ -185,7 +185,7 @@ impl EpochsService {
         administrator: AdministratorIndex,
     ) -> StepResult<Bytes> {
         let (decided, is_durable) = self.get_decided()?;
-        let newest = self.chain.get_newest();
+        let newest = self.history.get_newest();
         let cluster = newest.select_epoch(self.cluster.get_hash());
         let table = (self.collection).use_collection(|collection| {
             rebuild_sealed_table(cluster, &decided, request, collection)
@@ -331,8 +331,8 @@ impl Epochs for EpochsService {
             };
             let mut standby = standby.lock();
             let standby = standby.as_mut().ok_or("the epoch has ended")?;
-            // The chain may have gained earlier epochs since this one began.
-            let newest = service.chain.get_newest();
+            // The history may have gained earlier epochs since this one began.
+            let newest = service.history.get_newest();
             let cluster = newest.select_epoch(service.cluster.get_hash());
             if let Some((decided, delta)) =
                 build_decided(cluster, &standby.decided, request.get_ref())?
@@ -387,7 +387,7 @@ impl Epochs for EpochsService {
             Ok(file)
         });
         // The signatures cover the whole file, so they fail for any other plan.
-        let result = self.chain.add_file(build_file.await?.into_inner()).await;
+        let result = self.history.add_file(build_file.await?.into_inner()).await;
         convert_result(
             result
                 .map(|()| proto::CompletePlanResponse {})

@@ -130,7 +130,7 @@ impl Drop for ApiServer {
 }
 
 fn build_routes(epochs: EpochsService, ingress: Option<CurrentIngress>) -> Routes {
-    let cluster_files = ClusterFilesServer::new(epochs.chain.clone());
+    let cluster_files = ClusterFilesServer::new(epochs.history.clone());
     let participant = epochs.participant.clone();
     let mut routes = epochs.into_routes().add_service(cluster_files);
     if let (Some(ingress), Participant::Member(shared)) = (&ingress, participant) {

@@ -48,7 +48,7 @@ struct ClusterReport<'a> {
 pub fn run_status(arguments: StatusArguments, options: &GlobalOptions) -> anyhow::Result<()> {
     let (client, _) = options.open_client()?;
     let (indexes, mut reports) = block_on(async {
-        client.get_connector().complete_chain().await;
+        client.get_connector().complete_history().await;
         loop {
             let connector = client.get_connector();
             let indexes = connector.get_nodes();

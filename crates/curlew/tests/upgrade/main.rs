@@ -119,7 +119,7 @@ fn recover_table_and_pending_vote_from_node_directories() {
         let expected = fixture.read_json("expected-node.json");
         let states = [0, 1, 2, 3].map(|node| {
             let config = NodeConfig::load(fixture.get_path(&format!("node-{node}.toml"))).unwrap();
-            let cluster = config.load_chain().unwrap().get_newest();
+            let cluster = config.load_history().unwrap().get_newest();
             let disk = FileDisk::lock(&config.data_directory).unwrap();
             let (_, state) = Storage::open(disk, &cluster, StorageOptions::new(0)).unwrap();
             assert!(!state.is_lost && !state.is_sealed, "node {node}");

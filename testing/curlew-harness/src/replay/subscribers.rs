@@ -30,7 +30,7 @@ use super::SETUP_TIMEOUT;
 use super::sampler::{STALE_AGE_MS, read_cpu_s};
 
 /// Subscribers of one process and its single runtime thread. Each may open 16 connections while it
-/// searches for a source, so a process needs up to 16,000 descriptors.
+/// searches for an upstream, so a process needs up to 16,000 descriptors.
 const MAX_PROCESS_SUBSCRIBER_COUNT: usize = 1000;
 /// Subscribers that start per second, over all processes.
 const RAMP_RATE: usize = 2000;
@@ -197,7 +197,7 @@ impl Subscriber {
     fn add_to_totals(&self, totals: &mut SubscriberTotals, now_us: u64) {
         let status = self.status.borrow();
         let age_ms = self.get_age_ms(now_us);
-        totals.connected_count += usize::from(status.source.is_some());
+        totals.connected_count += usize::from(status.upstream.is_some());
         totals.current_count += usize::from(age_ms < STALE_AGE_MS);
         totals.subscription_count += status.subscription_count;
         totals.view_count += self.view_count.load(Relaxed);

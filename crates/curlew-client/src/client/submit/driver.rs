@@ -218,17 +218,18 @@ impl Driver {
 
     /// Fetches the cluster files up to the `epoch` that the node of stream `index` claims.
     fn fetch_epoch(&mut self, index: StreamIndex, epoch: u64) {
-        let chain = self.pool.get_connector().get_chain();
+        let history = self.pool.get_connector().get_history();
         // Later claims count only once this one has proven true.
         let is_new = |stream: &&mut RequestStream| {
-            stream.epoch < epoch && (stream.epoch..epoch).contains(&chain.get_newest().get_epoch())
+            stream.epoch < epoch
+                && (stream.epoch..epoch).contains(&history.get_newest().get_epoch())
         };
         if let Some(stream) = self.streams[index].as_mut().filter(is_new) {
             stream.epoch = epoch;
-            let (chain, channel) = (chain.clone(), stream.channel.clone());
+            let (history, channel) = (history.clone(), stream.channel.clone());
             self.start_task(async move {
                 if let Ok(channel) = channel.await {
-                    chain.fetch_epoch(epoch, channel).await.ok();
+                    history.fetch_epoch(epoch, channel).await.ok();
                 }
                 Completion::None
             });

@@ -58,13 +58,16 @@ impl RequestStream {
         let connection = Connection::open(connector.clone().with_slow_keepalive(), node);
         let (messages, mut receiver) = mpsc::channel(MAX_UNSENT_MESSAGE_COUNT);
         let requests = stream::poll_fn(move |context| receiver.poll_recv(context));
-        let (channel, chain) = (connection.wait_for_channel(), connector.get_chain().clone());
+        let (channel, history) = (
+            connection.wait_for_channel(),
+            connector.get_history().clone(),
+        );
         // A node that an epoch has removed serves nothing but that epoch's cluster file.
         let start_call = |channel: Channel| async move {
             let mut updates = build_updates_client(channel.clone());
             tokio::join!(
                 updates.submit_stream(requests),
-                chain.fetch_later_files(channel)
+                history.fetch_later_files(channel)
             )
             .0
         };
@@ -134,11 +137,11 @@ pub async fn verify_receipts(
 ) -> Result<Vec<(Tag, VerifiedCommit)>, NodeFailure> {
     let wire: WireCertificate =
         borsh::from_slice(&certificate).map_err(NodeFailure::from_invalid_response)?;
-    let chain = connector.get_chain();
-    if wire.header.height.epoch > chain.get_newest().get_epoch() {
-        Box::pin(chain.fetch_epoch(wire.header.height.epoch, channel.await?)).await?;
+    let history = connector.get_history();
+    if wire.header.height.epoch > history.get_newest().get_epoch() {
+        Box::pin(history.fetch_epoch(wire.header.height.epoch, channel.await?)).await?;
     }
-    let cluster = chain.get_newest();
+    let cluster = history.get_newest();
     let certificate = (connector.certificates.verify_certificate(wire, &cluster)).await?;
     let byte_count: usize = proofs.iter().map(|(.., proof)| proof.len()).sum();
     let verify_proofs = move || {

@@ -1,4 +1,4 @@
-//! Paths of certified routes for the sources that the host's own routes do not reach.
+//! Paths of certified routes for the upstreams that the host's own routes do not reach.
 //!
 //! Each is a host route that does not follow its certified route, so a wrong update cannot take it away.
 
@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use curlew_client::follower::{FollowerStatus, SourceAddresses};
+use curlew_client::follower::{FollowerStatus, UpstreamAddresses};
 use curlew_table::iter_covering_prefixes;
 use curlew_types::SelectedTable;
 use curlew_types::frame::FileFormat;
@@ -17,10 +17,10 @@ use crate::relay::netlink::route::{Action, ForwardingPath};
 use crate::relay::resolver::Resolver;
 use crate::relay::state_file::{StateFile, StoredValue};
 
-/// Each time that this has passed without a view, the sources try other paths. It exceeds the
+/// Each time that this has passed without a view, the upstreams try other paths. It exceeds the
 /// follower's longest backoff.
 pub(super) const ROTATION_INTERVAL: Duration = Duration::from_secs(30);
-/// Time for which a source that does not answer leaves a route of the host that looks healthy, since a
+/// Time for which an upstream that does not answer leaves a route of the host that looks healthy, since a
 /// gateway may answer and yet forward nothing. It exceeds the follower's longest backoff plus one search.
 const PROBE_DURATION: Duration = Duration::from_secs(10);
 
@@ -33,7 +33,7 @@ struct Fallback {
     is_probe: bool,
 }
 
-/// By source without a route of the host. After a reboot, its certified route may be wrong or gone.
+/// By upstream without a route of the host. After a reboot, its certified route may be wrong or gone.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct FallbackGateways(BTreeMap<IpAddr, IpAddr>);
 
@@ -44,7 +44,7 @@ impl StoredValue for FallbackGateways {
         magic: *b"CURLEWFG",
         version: 1,
     };
-    const SUBJECT: &str = "the gateways to the sources";
+    const SUBJECT: &str = "the gateways to the upstreams";
 }
 
 pub(super) struct FallbackPaths {
@@ -53,7 +53,7 @@ pub(super) struct FallbackPaths {
 }
 
 pub(super) struct FallbackInputs<'a> {
-    pub sources: &'a SourceAddresses,
+    pub upstreams: &'a UpstreamAddresses,
     pub status: &'a FollowerStatus,
     pub table: Option<&'a SelectedTable>,
     pub resolver: &'a Resolver,
@@ -79,20 +79,22 @@ impl FallbackPaths {
     }
 
     pub fn update_paths(&mut self, inputs: &FallbackInputs) {
-        let (sources, status) = (inputs.sources, inputs.status);
-        let subscribed = (status.source.as_ref()).map(|source| sources.list_addresses(source));
+        let (upstreams, status) = (inputs.upstreams, inputs.status);
+        let subscribed =
+            (status.upstream.as_ref()).map(|upstream| upstreams.list_addresses(upstream));
         let subscribed = subscribed.unwrap_or_default();
         let mut unreachable = BTreeSet::from_iter(
-            (status.unreachable_sources.iter()).flat_map(|source| sources.list_addresses(source)),
+            (status.unreachable_upstreams.iter())
+                .flat_map(|upstream| upstreams.list_addresses(upstream)),
         );
-        unreachable.extend(sources.list_unreachable_name_servers());
+        unreachable.extend(upstreams.list_unreachable_name_servers());
         let select_fallback = |address| {
             let is_subscribed = subscribed.contains(&address);
             let is_unreachable = unreachable.contains(&address) && !is_subscribed;
             let fallback = self.select_fallback(address, is_subscribed, is_unreachable, inputs)?;
             Some((address, fallback))
         };
-        let addresses = sources.to_set().into_iter();
+        let addresses = upstreams.to_set().into_iter();
         self.paths = addresses.filter_map(select_fallback).collect();
 
         let mut stored = self.file.value.lock();
@@ -152,7 +154,7 @@ impl FallbackPaths {
         }
         paths.retain(|path| is_needed && current.is_none_or(|current| current.path != *path));
         let Some(index) = (rotation.saturating_sub(1) as usize).checked_rem(paths.len()) else {
-            // Its link may return, and a gateway that is reported as down may still reach the source.
+            // Its link may return, and a gateway that is reported as down may still reach the upstream.
             return current.filter(|_| !has_host_route);
         };
         Some(Fallback {

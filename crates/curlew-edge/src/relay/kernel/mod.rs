@@ -21,7 +21,7 @@ use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::sync::Arc;
 
-use curlew_client::follower::{FollowerConfig, watch_source_addresses};
+use curlew_client::follower::{FollowerConfig, watch_upstream_addresses};
 use curlew_table::Prefix;
 use tokio::sync::{mpsc, watch};
 
@@ -151,12 +151,12 @@ pub(super) async fn start_synchronizer(
         used_gateways,
     };
     relay.start_host_monitor(Some(writer)).await?;
-    let (sources, source_task) = watch_source_addresses(follower);
-    relay.spawn_task(source_task);
+    let (upstreams, upstream_task) = watch_upstream_addresses(follower);
+    relay.spawn_task(upstream_task);
     let checks_tunnels = control_prefixes.is_empty();
     if checks_tunnels {
         let host = Arc::clone(&relay.state.resolver.borrow().host);
-        check_tunnels(&sources.borrow().to_set(), &host, has_ipsec_policy())?;
+        check_tunnels(&upstreams.borrow().to_set(), &host, has_ipsec_policy())?;
     }
     let control = ControlRoutes::new(config, control_prefixes, probes, Arc::clone(&gateway_file));
     let fallbacks = FallbackPaths::new(Arc::clone(&fallback_file));
@@ -177,7 +177,7 @@ pub(super) async fn start_synchronizer(
             state,
         )?;
         synchronizer
-            .synchronize_routes(foreign_changes, sources, gateway_sender)
+            .synchronize_routes(foreign_changes, upstreams, gateway_sender)
             .await
     })?)
 }

@@ -8,7 +8,7 @@ use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_client::follower::SourceAddresses;
+use curlew_client::follower::UpstreamAddresses;
 use curlew_table::Prefix;
 use curlew_types::{CandidateSet, Change, Height, SelectedTable, View};
 use futures::future::OptionFuture;
@@ -67,7 +67,7 @@ pub(super) struct Synchronizer {
     table: Option<SelectedTable>,
     height: Height,
     resolver: Resolver,
-    sources: SourceAddresses,
+    upstreams: UpstreamAddresses,
     lists: Lists,
     routes: Routes,
     control: ControlRoutes,
@@ -115,7 +115,7 @@ impl Synchronizer {
             table: None,
             height: Height::default(),
             resolver: Resolver::default(),
-            sources: SourceAddresses::default(),
+            upstreams: UpstreamAddresses::default(),
             routes: Routes::new(netlink, config, listing, mirror, errors.clone())?,
             lists: Lists::new(groups, config.hide_backups, errors.clone()),
             errors,
@@ -140,7 +140,7 @@ impl Synchronizer {
     pub async fn synchronize_routes(
         mut self,
         mut foreign_changes: mpsc::UnboundedReceiver<ForeignChange>,
-        mut sources: watch::Receiver<SourceAddresses>,
+        mut upstreams: watch::Receiver<UpstreamAddresses>,
         used_gateways: watch::Sender<UsedGateways>,
     ) -> io::Result<()> {
         let mut views = self.state.selection.subscribe();
@@ -148,7 +148,7 @@ impl Synchronizer {
         views.mark_changed();
         let resolver = resolvers.borrow_and_update().clone();
         self.change_resolver(resolver);
-        self.sources = sources.borrow_and_update().clone();
+        self.upstreams = upstreams.borrow_and_update().clone();
         let (mut changes, mut turn) = (Vec::new(), None);
         let mut fallback_timer = interval(FALLBACK_INTERVAL);
         self.write_control_routes()?;
@@ -161,8 +161,8 @@ impl Synchronizer {
                     let resolver = resolvers.borrow_and_update().clone();
                     self.change_resolver(resolver);
                 }
-                Ok(()) = sources.changed() => {
-                    (self.sources, self.is_control_outdated) = (sources.borrow_and_update().clone(), true);
+                Ok(()) = upstreams.changed() => {
+                    (self.upstreams, self.is_control_outdated) = (upstreams.borrow_and_update().clone(), true);
                 }
                 _ = fallback_timer.tick() => {
                     self.is_control_outdated |= self.fallbacks.has_probe() || self.last_view_at.elapsed() >= ROTATION_INTERVAL;
@@ -326,18 +326,18 @@ impl Synchronizer {
             return Ok(());
         }
         let host = &self.resolver.host;
-        let (status, sources) = (
+        let (status, upstreams) = (
             self.state.follower_status.borrow().clone(),
-            self.sources.to_set(),
+            self.upstreams.to_set(),
         );
         self.fallbacks.update_paths(&FallbackInputs {
-            sources: &self.sources,
+            upstreams: &self.upstreams,
             status: &status,
             table: self.table.as_ref(),
             resolver: &self.resolver,
             time_without_view: self.last_view_at.elapsed(),
         });
-        // Before the first view, the routes of an earlier run may cover the sources.
+        // Before the first view, the routes of an earlier run may cover the upstreams.
         let lists = RefCell::new(&mut self.lists);
         let get_action = |prefix| match &self.table {
             Some(table) => {
@@ -346,7 +346,7 @@ impl Synchronizer {
             }
             None => self.routes.get_installed().get(&prefix).cloned(),
         };
-        self.control.update_prefixes(&sources, host);
+        self.control.update_prefixes(&upstreams, host);
         let released_prefixes = self
             .control
             .update_overrides(get_action, &self.routes, host);
@@ -370,7 +370,7 @@ impl Synchronizer {
 
         let result = self
             .checks_tunnels
-            .then(|| check_tunnels(&sources, host, false));
+            .then(|| check_tunnels(&upstreams, host, false));
         let error = result.and_then(Result::err).map(|error| error.to_string());
         let mut status = self.state.kernel_status.lock();
         if let Some(error) = error.as_ref().filter(|_| status.tunnel_error.is_none()) {

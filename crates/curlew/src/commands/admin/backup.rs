@@ -57,7 +57,7 @@ pub(super) fn restore_backup(
     config_path: &Path,
 ) -> anyhow::Result<Report> {
     let config = NodeConfig::load(config_path)?;
-    let cluster = config.load_chain()?.get_newest();
+    let cluster = config.load_history()?.get_newest();
     let view = read_backup(&arguments.file, &cluster)?;
     curlew_node::restore_directory(&config.data_directory, &cluster, view.clone())?;
     Ok(describe_view("restored", &view))

@@ -144,7 +144,7 @@ fn check_secret_mode(parameter: &str, path: &Path) -> anyhow::Result<()> {
 }
 
 fn check_node(config: &NodeConfig) -> anyhow::Result<String> {
-    let cluster = config.load_chain()?.get_newest();
+    let cluster = config.load_history()?.get_newest();
     check_cluster(&cluster)?;
     let Membership { keys, node } = Membership::load(&config.key_file, &cluster)?;
     check_secret_mode("key_file", &config.key_file)?;
@@ -212,7 +212,7 @@ fn check_client(config: &ClientConfig) -> anyhow::Result<String> {
 pub(super) fn initialize_node(config_path: &Path) -> anyhow::Result<Report> {
     let config = NodeConfig::load(config_path)?;
     check_node(&config)?;
-    let cluster = config.load_chain()?.get_newest();
+    let cluster = config.load_history()?.get_newest();
     if cluster.get_epoch() != 1 {
         return Err(build_input_error(format!(
             "cluster_file has epoch {}, expected 1: a node that joins later starts with an empty data_directory",

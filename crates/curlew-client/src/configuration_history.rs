@@ -1,4 +1,4 @@
-//! The chain of signed cluster files (`docs/protocol.md` section 10): stored, fetched and served.
+//! The history of signed cluster files (`docs/protocol.md` section 10): stored, fetched and served.
 //!
 //! Stored data can be of any epoch, and `cluster_file` can be replaced with any later one. So a
 //! process stores every file that it knows, and fetches those that it lacks in both directions.
@@ -45,7 +45,7 @@ enum FailurePolicy {
 
 /// The newest epoch that a process has verified. Clones share it.
 #[derive(Clone, Debug)]
-pub struct ClusterChain {
+pub struct ConfigurationHistory {
     newest: watch::Sender<Arc<Cluster>>,
     /// Locked while a file is added.
     directory: Arc<Mutex<Option<PathBuf>>>,
@@ -57,8 +57,8 @@ pub struct ClusterChain {
     learned_at: Arc<Mutex<BTreeMap<u64, Instant>>>,
 }
 
-impl ClusterChain {
-    /// Starts a chain that is kept in memory only.
+impl ConfigurationHistory {
+    /// Starts a history that is kept in memory only.
     pub fn new(cluster: Arc<Cluster>) -> Self {
         Self {
             newest: watch::Sender::new(cluster),
@@ -70,7 +70,7 @@ impl ClusterChain {
         }
     }
 
-    /// Extends `trusted` with the earlier and later files in `directory`. The chain ends at a file
+    /// Extends `trusted` with the earlier and later files in `directory`. The history ends at a file
     /// that is missing or invalid, which a later fetch replaces.
     pub fn load(trusted: Cluster, directory: &Path) -> Self {
         let read_previous = |file: &ClusterFile| {
@@ -89,12 +89,12 @@ impl ClusterChain {
         {
             newest = Arc::new(next);
         }
-        let chain = Self::new(newest);
-        *chain.directory.lock() = Some(directory.to_owned());
-        chain
+        let history = Self::new(newest);
+        *history.directory.lock() = Some(directory.to_owned());
+        history
     }
 
-    /// Stores the known files, and lets the chain advance while they cannot be stored. A thread then
+    /// Stores the known files, and lets the history advance while they cannot be stored. A thread then
     /// repeats the attempt.
     pub fn use_directory_as_cache(&self) {
         self.failure_policy.get_or_init(|| FailurePolicy::Retry {
@@ -113,7 +113,7 @@ impl ClusterChain {
             .get_or_init(|| FailurePolicy::Exit(exit));
     }
 
-    /// Writes each file of the chain that its directory lacks.
+    /// Writes each file of the history that its directory lacks.
     pub fn store_known_files(&self) -> std::io::Result<()> {
         (self.directory.lock().as_ref()).map_or(Ok(()), |directory| {
             save_files(&self.get_newest(), directory)
@@ -121,7 +121,7 @@ impl ClusterChain {
     }
 
     fn retry_storing(&self) {
-        let set_retrying = |chain: &Self, value| match chain.failure_policy.get() {
+        let set_retrying = |history: &Self, value| match history.failure_policy.get() {
             Some(FailurePolicy::Retry { is_retrying, .. }) => {
                 is_retrying.swap(value, Ordering::SeqCst)
             }
@@ -130,18 +130,18 @@ impl ClusterChain {
         if set_retrying(self, true) {
             return;
         }
-        let chain = self.clone();
+        let history = self.clone();
         std::thread::spawn(move || {
             std::thread::sleep(STORE_RETRY_INTERVAL);
-            set_retrying(&chain, false);
-            let is_in_use = Arc::strong_count(&chain.directory) > 1;
-            if is_in_use && chain.store_known_files().is_err() {
-                chain.retry_storing();
+            set_retrying(&history, false);
+            let is_in_use = Arc::strong_count(&history.directory) > 1;
+            if is_in_use && history.store_known_files().is_err() {
+                history.retry_storing();
             }
         });
     }
 
-    /// Whether the chain holds the files of all earlier epochs.
+    /// Whether the history holds the files of all earlier epochs.
     pub fn is_complete(&self) -> bool {
         get_oldest_file(&self.get_newest()).previous_hash.is_none()
     }
@@ -165,9 +165,9 @@ impl ClusterChain {
     }
 
     /// Verifies `file` as the next epoch's or the one before the oldest, and stores it durably.
-    /// A file in the chain is accepted again.
+    /// A file in the history is accepted again.
     pub async fn add_file(&self, file: ClusterFile) -> Result<()> {
-        self.update_chain(move |current| {
+        self.update_history(move |current| {
             if is_predecessor(&file, get_oldest_file(current)) {
                 return Ok(link_predecessors(current, vec![file]));
             }
@@ -186,15 +186,15 @@ impl ClusterChain {
         .await
     }
 
-    /// Stores and adopts the chain that `extend` builds from the current one.
-    async fn update_chain(
+    /// Stores and adopts the history that `extend` builds from the current one.
+    async fn update_history(
         &self,
         extend: impl FnOnce(&Arc<Cluster>) -> curlew_types::Result<Option<Cluster>> + Send + 'static,
     ) -> Result<()> {
-        let chain = self.clone();
+        let history = self.clone();
         run_computation(move || {
-            let directory = chain.directory.lock();
-            let (current, received_at) = (chain.get_newest(), Instant::now());
+            let directory = history.directory.lock();
+            let (current, received_at) = (history.get_newest(), Instant::now());
             let next = extend(&current);
             let Some(next) = next.map_err(|error| Error::VerificationFailed(error.to_string()))?
             else {
@@ -203,7 +203,7 @@ impl ClusterChain {
             if let Some(directory) = &*directory
                 && let Err(error) = save_added_files(&current, &next, directory)
             {
-                match chain.failure_policy.get() {
+                match history.failure_policy.get() {
                     None => return Err(error.into()),
                     Some(FailurePolicy::Exit(exit)) => exit(&error),
                     Some(FailurePolicy::Retry { warning, .. }) => {
@@ -211,14 +211,14 @@ impl ClusterChain {
                             &error,
                             "this cluster file is stored or fetched again later",
                         );
-                        chain.retry_storing();
+                        history.retry_storing();
                     }
                 }
             }
             if next.get_epoch() > current.get_epoch() {
-                (chain.learned_at.lock()).insert(next.get_epoch(), received_at);
+                (history.learned_at.lock()).insert(next.get_epoch(), received_at);
             }
-            chain.newest.send_replace(Arc::new(next));
+            history.newest.send_replace(Arc::new(next));
             Ok(())
         })
         .await
@@ -291,7 +291,7 @@ impl ClusterChain {
 }
 
 #[tonic::async_trait]
-impl ClusterFiles for ClusterChain {
+impl ClusterFiles for ConfigurationHistory {
     async fn get_cluster_file(
         &self,
         request: Request<GetClusterFileRequest>,
@@ -329,7 +329,7 @@ pub fn save_files(cluster: &Cluster, directory: &Path) -> std::io::Result<()> {
     save_epochs(cluster.iter_epochs(), directory)
 }
 
-/// Like [`save_files`], but reads no stored file of `current`. Writes pause meanwhile, and a chain
+/// Like [`save_files`], but reads no stored file of `current`. Writes pause meanwhile, and a history
 /// can have thousands.
 fn save_added_files(current: &Cluster, next: &Cluster, directory: &Path) -> std::io::Result<()> {
     let known_epochs = get_oldest_file(current).epoch..=current.get_epoch();
@@ -404,7 +404,7 @@ fn is_predecessor(previous: &ClusterFile, file: &ClusterFile) -> bool {
     file.previous_hash == Some(previous.compute_hash())
 }
 
-/// Returns `cluster` with the `earlier` files, newest first, unless they do not extend its chain.
+/// Returns `cluster` with the `earlier` files, newest first, unless they do not extend its history.
 fn link_predecessors(cluster: &Cluster, mut earlier: Vec<ClusterFile>) -> Option<Cluster> {
     let oldest = Cluster::new(earlier.pop()?).ok()?;
     let known = cluster.iter_epochs().map(|epoch| epoch.get_file().clone());
@@ -427,7 +427,7 @@ mod tests {
         let mut file = cluster.get_file().clone();
         (file.epoch, file.previous_hash) = (2, Some(cluster.get_hash()));
         file.nodes[3].vote_key.0.fill(0xff);
-        let error = ClusterChain::new(cluster.into())
+        let error = ConfigurationHistory::new(cluster.into())
             .add_file(file)
             .await
             .unwrap_err();
@@ -453,7 +453,7 @@ mod tests {
             Some(addresses.clone()),
         );
         let connector = connector.unwrap().with_pinned_node(1).unwrap();
-        connector.get_chain().add_file(file).await.unwrap();
+        connector.get_history().add_file(file).await.unwrap();
         let newest = connector.to_newest_epoch();
         assert_eq!(newest.get_node_addresses(), addresses);
         assert_eq!(newest.get_nodes(), connector.get_nodes());
@@ -475,7 +475,7 @@ mod tests {
             (file.epoch, file.previous_hash) = (file.epoch + 1, Some(cluster.get_hash()));
             file.nodes[1].api_address = api_address;
             file.add_signature(&generated.administrator_keys[0]);
-            connector.get_chain().add_file(file).await.unwrap();
+            connector.get_history().add_file(file).await.unwrap();
             connector = connector.to_newest_epoch();
         }
         assert_eq!(connector.get_node_addresses(), addresses);
@@ -500,7 +500,8 @@ mod tests {
                 save_files(second, directory.path()).unwrap();
             }
             for (first, second) in &chains {
-                let newest = ClusterChain::load(first.clone(), directory.path()).get_newest();
+                let newest =
+                    ConfigurationHistory::load(first.clone(), directory.path()).get_newest();
                 assert_eq!(newest.get_hash(), second.get_hash());
             }
         }

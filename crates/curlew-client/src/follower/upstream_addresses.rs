@@ -9,7 +9,7 @@ use tokio::net::lookup_host;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use super::{FollowerConfig, Source};
+use super::{FollowerConfig, Upstream};
 use crate::Connector;
 
 /// Interval at which the names of upstream relays are resolved.
@@ -18,7 +18,7 @@ const NAME_LOOKUP_INTERVAL: Duration = Duration::from_secs(30);
 const NAME_SERVER_FILES: [&str; 2] = ["/etc/resolv.conf", "/run/systemd/resolve/resolv.conf"];
 
 #[derive(Clone, Default)]
-pub struct SourceAddresses {
+pub struct UpstreamAddresses {
     nodes: Vec<SocketAddr>,
     /// By `HOST:PORT`. A name has no address until it has resolved.
     upstream_relays: BTreeMap<String, Vec<SocketAddr>>,
@@ -27,7 +27,7 @@ pub struct SourceAddresses {
     is_name_lookup_failing: bool,
 }
 
-impl SourceAddresses {
+impl UpstreamAddresses {
     pub fn to_set(&self) -> BTreeSet<IpAddr> {
         (self.upstream_relays.values().flatten().chain(&self.nodes))
             .map(SocketAddr::ip)
@@ -36,11 +36,11 @@ impl SourceAddresses {
             .collect()
     }
 
-    /// Lists the addresses of `source` itself, without the name servers.
-    pub fn list_addresses(&self, source: &Source) -> Vec<IpAddr> {
-        let servers = match source {
-            Source::Node(node) => Vec::from_iter(self.nodes.get(usize::from(*node))),
-            Source::Relay(name) => {
+    /// Lists the addresses of `upstream` itself, without the name servers.
+    pub fn list_addresses(&self, upstream: &Upstream) -> Vec<IpAddr> {
+        let servers = match upstream {
+            Upstream::Node(node) => Vec::from_iter(self.nodes.get(usize::from(*node))),
+            Upstream::Relay(name) => {
                 Vec::from_iter(self.upstream_relays.get(name).into_iter().flatten())
             }
         };
@@ -55,16 +55,16 @@ impl SourceAddresses {
 }
 
 /// Returns the addresses, and the task that updates them.
-pub fn watch_source_addresses(
+pub fn watch_upstream_addresses(
     config: &FollowerConfig,
 ) -> (
-    watch::Receiver<SourceAddresses>,
+    watch::Receiver<UpstreamAddresses>,
     impl Future<Output = io::Result<()>> + use<>,
 ) {
     let (connector, mut names) = (config.get_connector().clone(), Vec::new());
-    let mut addresses = SourceAddresses {
+    let mut addresses = UpstreamAddresses {
         nodes: connector.get_node_addresses().to_vec(),
-        ..SourceAddresses::default()
+        ..UpstreamAddresses::default()
     };
     for relay in config.upstream_relays.iter().cloned() {
         let address = relay.parse::<SocketAddr>().ok();
@@ -84,7 +84,7 @@ pub fn watch_source_addresses(
     (receiver, task)
 }
 
-async fn follow_epochs(mut connector: Connector, addresses: &watch::Sender<SourceAddresses>) {
+async fn follow_epochs(mut connector: Connector, addresses: &watch::Sender<UpstreamAddresses>) {
     loop {
         connector.wait_until_outdated().await;
         connector = connector.to_newest_epoch();
@@ -94,7 +94,7 @@ async fn follow_epochs(mut connector: Connector, addresses: &watch::Sender<Sourc
 }
 
 /// A name that fails to resolve keeps its previous addresses.
-async fn follow_names(names: &[String], addresses: &watch::Sender<SourceAddresses>) {
+async fn follow_names(names: &[String], addresses: &watch::Sender<UpstreamAddresses>) {
     while !names.is_empty() {
         let name_servers = read_name_servers().await;
         addresses.send_modify(|addresses| addresses.name_servers = name_servers);

@@ -26,23 +26,23 @@ use crate::{Error, Result, get_unix_time_us};
 pub(super) const PROBE_TIMEOUT: Duration = Duration::from_millis(2500);
 /// A search doubles the number of candidates that it has asked at this interval.
 const SEARCH_STEP: Duration = Duration::from_millis(250);
-/// How long a source that failed or fell behind is tried last.
+/// How long an upstream that failed or fell behind is tried last.
 const FAILURE_PENALTY: Duration = Duration::from_secs(20);
-/// How long a source that sent invalid data is tried last.
+/// How long an upstream that sent invalid data is tried last.
 const INVALID_DATA_PENALTY: Duration = Duration::from_secs(600);
-/// How long a source that fell behind ranks last in its tier. It doubles each time, so that a faulty
-/// source cannot attract and stall its followers again and again.
+/// How long an upstream that fell behind ranks last in its tier. It doubles each time, so that a faulty
+/// upstream cannot attract and stall its followers again and again.
 const HOLD_DOWN: Backoff = Backoff::new(Duration::from_secs(120), Duration::from_secs(7200));
 
 /// A server of views.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub enum Source {
+pub enum Upstream {
     Node(NodeIndex),
     /// An edge relay at `HOST:PORT`.
     Relay(String),
 }
 
-impl fmt::Display for Source {
+impl fmt::Display for Upstream {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Node(node) => write!(formatter, "node {node}"),
@@ -51,32 +51,32 @@ impl fmt::Display for Source {
     }
 }
 
-/// A connected source that has shown a valid certificate at `height`.
+/// A connected upstream that has shown a valid certificate at `height`.
 pub(super) struct Candidate {
-    pub source: Source,
+    pub upstream: Upstream,
     pub channel: Channel,
     pub height: Height,
     age: Duration,
 }
 
-pub(super) struct Sources {
+pub(super) struct Upstreams {
     config: FollowerConfig,
     status: watch::Sender<FollowerStatus>,
-    /// The end of each failed source's penalty.
-    penalties: Mutex<HashMap<Source, Instant>>,
-    /// The end of the hold-down of each source that fell behind, and the length of its next one.
-    hold_downs: Mutex<HashMap<Source, (Instant, Backoff)>>,
-    /// Seeds the order in which this follower prefers the sources of a tier.
+    /// The end of each failed upstream's penalty.
+    penalties: Mutex<HashMap<Upstream, Instant>>,
+    /// The end of the hold-down of each upstream that fell behind, and the length of its next one.
+    hold_downs: Mutex<HashMap<Upstream, (Instant, Backoff)>>,
+    /// Seeds the order in which this follower prefers the upstreams of a tier.
     pub rank_hasher: RandomState,
 }
 
-impl Sources {
+impl Upstreams {
     pub fn new(
         config: &FollowerConfig,
         status: &watch::Sender<FollowerStatus>,
         rank_hasher: RandomState,
     ) -> Arc<Self> {
-        status.send_modify(|status| status.unreachable_sources.clear());
+        status.send_modify(|status| status.unreachable_upstreams.clear());
         Arc::new(Self {
             config: config.clone(),
             status: status.clone(),
@@ -86,7 +86,7 @@ impl Sources {
         })
     }
 
-    pub fn record_failure(&self, source: &Source, kind: FailureKind) {
+    pub fn record_failure(&self, upstream: &Upstream, kind: FailureKind) {
         let penalty = if kind == FailureKind::InvalidResponse {
             INVALID_DATA_PENALTY
         } else {
@@ -95,16 +95,18 @@ impl Sources {
         let end = Instant::now() + penalty;
         self.penalties
             .lock()
-            .entry(source.clone())
+            .entry(upstream.clone())
             .and_modify(|current| *current = end.max(*current))
             .or_insert(end);
     }
 
-    /// Records that `source` did not deliver a height that another source has.
-    pub fn record_lag(&self, source: &Source) {
-        self.record_failure(source, FailureKind::Unavailable);
+    /// Records that `upstream` did not deliver a height that another upstream has.
+    pub fn record_lag(&self, upstream: &Upstream) {
+        self.record_failure(upstream, FailureKind::Unavailable);
         let (mut hold_downs, now) = (self.hold_downs.lock(), Instant::now());
-        let (end, backoff) = hold_downs.entry(source.clone()).or_insert((now, HOLD_DOWN));
+        let (end, backoff) = hold_downs
+            .entry(upstream.clone())
+            .or_insert((now, HOLD_DOWN));
         *end = now + backoff.record_failure();
     }
 
@@ -112,144 +114,147 @@ impl Sources {
         self.config.comparison_interval
     }
 
-    fn record_reachability(&self, source: &Source, result: &Result<Candidate, NodeFailure>) {
+    fn record_reachability(&self, upstream: &Upstream, result: &Result<Candidate, NodeFailure>) {
         self.status.send_if_modified(|status| match result {
             Err(failure) if failure.kind == FailureKind::Unreachable => {
-                status.unreachable_sources.insert(source.clone())
+                status.unreachable_upstreams.insert(upstream.clone())
             }
-            _ => status.unreachable_sources.remove(source),
+            _ => status.unreachable_upstreams.remove(upstream),
         });
     }
 
     /// Whether a follower should leave `current` for `other` if both are up to date.
-    pub fn is_preferred(&self, other: &Source, current: &Source) -> bool {
-        let get_order = |source| (self.get_tier(source), self.get_rank(source));
+    pub fn is_preferred(&self, other: &Upstream, current: &Upstream) -> bool {
+        let get_order = |upstream| (self.get_tier(upstream), self.get_rank(upstream));
         get_order(other) < get_order(current) && self.get_penalty_end(other).is_none()
     }
 
-    /// Orders the sources of a tier by rendezvous hashing. So followers spread evenly without asking
-    /// for any source's load, and a source that returns gets its own followers back.
-    fn get_rank(&self, source: &Source) -> u64 {
-        let hold_down_end = self.hold_downs.lock().get(source).map(|(end, _)| *end);
-        match source {
+    /// Orders the upstreams of a tier by rendezvous hashing. So followers spread evenly without asking
+    /// for any upstream's load, and an upstream that returns gets its own followers back.
+    fn get_rank(&self, upstream: &Upstream) -> u64 {
+        let hold_down_end = self.hold_downs.lock().get(upstream).map(|(end, _)| *end);
+        match upstream {
             _ if hold_down_end.is_some_and(|end| end > Instant::now()) => u64::MAX,
-            Source::Node(node) if self.config.first_node == Some(*node) => 0,
-            Source::Node(node) => {
+            Upstream::Node(node) if self.config.first_node == Some(*node) => 0,
+            Upstream::Node(node) => {
                 let cluster = self.config.connector.get_cluster();
                 (self.rank_hasher).hash_one(cluster.get_node(*node).identity_key)
             }
-            Source::Relay(address) => self.rank_hasher.hash_one(address),
+            Upstream::Relay(address) => self.rank_hasher.hash_one(address),
         }
     }
 
-    pub fn get_penalty_end(&self, source: &Source) -> Option<Instant> {
+    pub fn get_penalty_end(&self, upstream: &Upstream) -> Option<Instant> {
         self.penalties
             .lock()
-            .get(source)
+            .get(upstream)
             .copied()
             .filter(|end| *end > Instant::now())
     }
 
     /// 0 for upstream relays, 1 for the region's nodes, 2 for other nodes.
-    fn get_tier(&self, source: &Source) -> usize {
+    fn get_tier(&self, upstream: &Upstream) -> usize {
         let connector = &self.config.connector;
-        match source {
-            Source::Relay(_) => 0,
-            Source::Node(node)
+        match upstream {
+            Upstream::Relay(_) => 0,
+            Upstream::Node(node)
                 if connector.get_cluster().get_region(*node) == connector.get_region() =>
             {
                 1
             }
-            Source::Node(_) => 2,
+            Upstream::Node(_) => 2,
         }
     }
 
-    /// Lists the sources other than `current` in the order in which a comparison asks them: the most
+    /// Lists the upstreams other than `current` in the order in which a comparison asks them: the most
     /// preferred one if it would replace `current`, or else any of the best tier, and then at random.
-    pub fn list_comparison_sources(&self, current: &Source) -> Vec<Source> {
-        let mut others = self.list_sources();
-        others.retain(|source| source != current);
+    pub fn list_comparison_upstreams(&self, current: &Upstream) -> Vec<Upstream> {
+        let mut others = self.list_upstreams();
+        others.retain(|upstream| upstream != current);
         let Some(best) = others.first().cloned() else {
             return others;
         };
         others.shuffle(&mut rand::rng());
         let is_best_preferred = self.is_preferred(&best, current);
-        let is_first = |source: &Source| {
-            *source == best
+        let is_first = |upstream: &Upstream| {
+            *upstream == best
                 || !is_best_preferred
-                    && self.get_tier(source) == self.get_tier(&best)
-                    && self.get_penalty_end(source).is_none()
+                    && self.get_tier(upstream) == self.get_tier(&best)
+                    && self.get_penalty_end(upstream).is_none()
         };
         let first_index = others.iter().position(is_first).unwrap_or(0);
         others.swap(0, first_index);
         others
     }
 
-    /// Lists all sources in the order in which to try them: by rank within a tier, and a lower
+    /// Lists all upstreams in the order in which to try them: by rank within a tier, and a lower
     /// tier with a lead of two, so that a search gets past a failed region quickly.
-    pub fn list_sources(&self) -> Vec<Source> {
+    pub fn list_upstreams(&self) -> Vec<Upstream> {
         let relays = self
             .config
             .upstream_relays
             .iter()
             .cloned()
-            .map(Source::Relay);
-        let mut sources: Vec<_> = relays
-            .chain(self.config.connector.get_nodes().iter().map(Source::Node))
+            .map(Upstream::Relay);
+        let mut upstreams: Vec<_> = relays
+            .chain(self.config.connector.get_nodes().iter().map(Upstream::Node))
             .collect();
-        sources.sort_by_cached_key(|source| self.get_rank(source));
-        let first_source = self.config.first_node.map(Source::Node);
+        upstreams.sort_by_cached_key(|upstream| self.get_rank(upstream));
+        let first_upstream = self.config.first_node.map(Upstream::Node);
         let mut ranks = [0, 2, 4];
-        sources.sort_by_cached_key(|source| {
-            let (tier, penalty_end) = (self.get_tier(source), self.get_penalty_end(source));
+        upstreams.sort_by_cached_key(|upstream| {
+            let (tier, penalty_end) = (self.get_tier(upstream), self.get_penalty_end(upstream));
             ranks[tier] += usize::from(penalty_end.is_none());
             (
                 penalty_end,
-                Some(source) != first_source.as_ref(),
+                Some(upstream) != first_upstream.as_ref(),
                 ranks[tier],
                 tier,
             )
         });
-        sources
+        upstreams
     }
 
     /// Like [`Self::find_candidate`], but returns `None` at the limit of concurrent comparisons.
     pub async fn find_comparison_candidate(
         &self,
-        sources: Vec<Source>,
+        upstreams: Vec<Upstream>,
         minimum_height: Height,
         max_age: Duration,
     ) -> Option<Candidate> {
         let _permit = self.config.comparison_permits.try_acquire().ok()?;
-        self.find_candidate(sources, minimum_height, max_age)
+        self.find_candidate(upstreams, minimum_height, max_age)
             .await
             .ok()
     }
 
-    /// Returns the first of `sources` to show a valid certificate at or above `minimum_height`.
-    /// A certificate older than `max_age` counts only if no source shows a higher one.
+    /// Returns the first of `upstreams` to show a valid certificate at or above `minimum_height`.
+    /// A certificate older than `max_age` counts only if no upstream shows a higher one.
     pub async fn find_candidate(
         &self,
-        sources: Vec<Source>,
+        upstreams: Vec<Upstream>,
         minimum_height: Height,
         max_age: Duration,
     ) -> Result<Candidate> {
-        let mut waiting = sources.into_iter().map(|source| async move {
-            (self.probe_source(&source, minimum_height).await, source)
+        let mut waiting = upstreams.into_iter().map(|upstream| async move {
+            (
+                self.probe_upstream(&upstream, minimum_height).await,
+                upstream,
+            )
         });
         let mut probes: FuturesUnordered<_> = waiting.next().into_iter().collect();
         let mut step_at = Instant::now() + SEARCH_STEP;
         let (mut newest, mut failures) = (None::<Candidate>, Vec::new());
         while !probes.is_empty() {
             let start_count = tokio::select! {
-                Some((result, source)) = probes.next() => {
-                    self.record_reachability(&source, &result);
+                Some((result, upstream)) = probes.next() => {
+                    self.record_reachability(&upstream, &result);
                     match result {
                         Ok(candidate) if candidate.height >= minimum_height && candidate.age <= max_age => return Ok(candidate),
                         Ok(candidate) => newest = [candidate].into_iter().chain(newest).max_by_key(|candidate| candidate.height),
                         Err(failure) => {
-                            self.record_failure(&source, failure.kind);
-                            failures.push((source, failure));
+                            self.record_failure(&upstream, failure.kind);
+                            failures.push((upstream, failure));
                         }
                     }
                     1
@@ -270,19 +275,19 @@ impl Sources {
                 newest_height: newest.height,
                 minimum_height,
             }),
-            (None, Some((source, failure))) => Err(build_error(source, failure)),
-            (None, None) => Err(Error::Unavailable("there is no source to ask".into())),
+            (None, Some((upstream, failure))) => Err(build_error(upstream, failure)),
+            (None, None) => Err(Error::Unavailable("there is no upstream to ask".into())),
         }
     }
 
-    async fn probe_source(
+    async fn probe_upstream(
         &self,
-        source: &Source,
+        upstream: &Upstream,
         minimum_height: Height,
     ) -> Result<Candidate, NodeFailure> {
-        let channel = match source {
-            Source::Node(node) => self.config.connector.connect_node(*node),
-            Source::Relay(address) => self.config.connector.connect_relay(address),
+        let channel = match upstream {
+            Upstream::Node(node) => self.config.connector.connect_node(*node),
+            Upstream::Relay(address) => self.config.connector.connect_relay(address),
         };
         let channel = channel.map_err(|error| NodeFailure::new(FailureKind::Unreachable, error))?;
         let mut client = ViewsClient::new(channel.clone());
@@ -298,8 +303,8 @@ impl Sources {
                 )
             })?;
         if let Ok(response) = &response {
-            let source_time = (response.get_ref().unix_time_us, std::time::Instant::now());
-            (self.status).send_modify(|status| status.source_time = Some(source_time));
+            let upstream_time = (response.get_ref().unix_time_us, std::time::Instant::now());
+            (self.status).send_modify(|status| status.upstream_time = Some(upstream_time));
         }
         let wire = response.map_err(NodeFailure::from).and_then(|response| {
             borsh::from_slice::<WireCertificate>(&response.get_ref().certificate)
@@ -314,7 +319,7 @@ impl Sources {
         (self.config.fetch_epoch(wire.header.height.epoch, &channel)).await?;
         let certificate = self.config.verify_certificate(wire).await?;
         Ok(Candidate {
-            source: source.clone(),
+            upstream: upstream.clone(),
             channel,
             height: certificate.get_height(),
             age: certificate.get_age(get_unix_time_us()),
@@ -322,8 +327,8 @@ impl Sources {
     }
 }
 
-pub(super) fn build_error(source: &Source, failure: &NodeFailure) -> Error {
-    let message = format!("{source}: {}", failure.message);
+pub(super) fn build_error(upstream: &Upstream, failure: &NodeFailure) -> Error {
+    let message = format!("{upstream}: {}", failure.message);
     match failure.kind {
         FailureKind::InvalidResponse => Error::VerificationFailed(message),
         FailureKind::Overloaded => Error::Overloaded(message),

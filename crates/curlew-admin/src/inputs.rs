@@ -28,7 +28,7 @@ pub fn read_backup(path: &Path, cluster: &Cluster) -> anyhow::Result<View> {
 /// Checks that the nodes of `file`'s epoch accept `credential`.
 pub fn check_credential(credential: &Credential, file: &ClusterFile) -> anyhow::Result<()> {
     PeerVerifier::for_credentials_and_nodes(file, Vec::new())?
-        .verify_credential(credential)
+        .verify_certificate(credential.get_certificate())
         .map_err(|error| {
             build_input_error(format!(
                 "credential_file has fingerprint {}, which epoch {} does not accept: {error}",

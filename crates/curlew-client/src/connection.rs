@@ -22,7 +22,7 @@ use tonic::transport::{Endpoint, Uri};
 use tower::Service;
 use tower::util::BoxService;
 
-use crate::client::certificates::CertificateCache;
+use crate::certificates::CertificateCache;
 use crate::client::submit::SharedStreams;
 use crate::configuration_history::ConfigurationHistory;
 use crate::transfer_monitor::{MonitoredStream, TransferMonitor};
@@ -259,6 +259,11 @@ impl Connector {
     /// The nodes that this client may use: all, or the pinned one.
     pub fn get_nodes(&self) -> NodeSet {
         self.nodes
+    }
+
+    /// So many nodes include an honest one: f + 1, or 1 if the user pinned a node.
+    pub(crate) fn get_trusted_count(&self) -> usize {
+        (self.nodes.len()).min(self.cluster.get_max_faulty_count() + 1)
     }
 
     /// The address at which this client reaches each node.

@@ -7,7 +7,7 @@ use futures::future::join_all;
 use rand::seq::SliceRandom;
 use tokio::time::timeout;
 
-use crate::client::failure::{FailureKind, FailureTally, NodeFailure};
+use crate::failure::{FailureKind, FailureTally, NodeFailure};
 use crate::{Connector, Result};
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
@@ -58,7 +58,7 @@ impl Connector {
                 .map(|node| self.find_credential_rejection(node)),
         )
         .await;
-        let mut failures = FailureTally::new(self);
+        let mut failures = FailureTally::new(self.get_trusted_count());
         for (node, rejection) in nodes.iter().zip(rejections) {
             if let Some(reason) = rejection {
                 failures.add_failure(node, NodeFailure::new(FailureKind::Unauthorized, reason));

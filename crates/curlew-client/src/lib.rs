@@ -1,5 +1,6 @@
 //! The client library that signs, submits, fails over, reads and verifies.
 
+mod certificates;
 mod client;
 mod computation;
 mod config;
@@ -8,6 +9,7 @@ pub mod connection;
 pub mod control_prefixes;
 mod discovery;
 mod error;
+mod failure;
 pub mod fleet;
 pub mod follower;
 mod storage_warning;
@@ -18,24 +20,31 @@ mod writer;
 
 /// The submission state machine without its I/O, for a caller that supplies its own transport and clock.
 pub mod dispatch {
-    pub use crate::client::failure::{FailureKind, NodeFailure};
     pub use crate::client::submit::Tag;
     pub use crate::client::submit::dispatcher::{Command, Dispatcher};
     pub use crate::client::submit::stream_set::StreamIndex;
+    pub use crate::failure::{FailureKind, NodeFailure};
 }
 
-pub use client::failure::sanitize_message;
 pub use client::{
     Client, Commit, MAX_SUBMISSION_COUNT, ProvenCandidates, Read, RouteChange, SUBMIT_TIMEOUT,
-    SubmitCounts, ViewWatch, get_unix_time_us,
+    SubmitCounts, ViewWatch,
 };
 pub use config::ClientConfig;
 pub use connection::Connector;
 pub use curlew_rpc::{proto, tls};
 pub use error::{Error, Result};
+pub use failure::sanitize_message;
 pub use storage_warning::STORAGE_LOG_TARGET;
 pub use version_tag::VersionTag;
 pub use writer::{
     BatchCommit, BatchResult, BatchWriter, EarlierWrites, Pipeline, PlannedChange, QueueLock,
     VersionPolicy, Write, WriteCommit, Writer, retry_read,
 };
+
+/// The wall clock in microseconds since the Unix epoch, or 0 if it is set before that.
+pub fn get_unix_time_us() -> u64 {
+    std::time::SystemTime::UNIX_EPOCH
+        .elapsed()
+        .map_or(0, |elapsed| elapsed.as_micros() as u64)
+}

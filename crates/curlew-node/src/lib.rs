@@ -10,6 +10,7 @@ mod epoch_link;
 mod epoch_poller;
 mod error;
 pub mod handover;
+mod hooks;
 mod http;
 mod inbox;
 mod jobs;
@@ -39,11 +40,12 @@ mod write_health;
 
 pub use config::NodeConfig;
 pub use error::Error;
+pub use hooks::Hooks;
 pub use inbox::Inbox;
 pub use membership::Membership;
 pub use mesh::probe::Probe;
 pub use metrics::read_process_usage;
-pub use node::{Hooks, create_genesis_directory, restore_directory, run_node, run_node_with};
+pub use node::{create_genesis_directory, restore_directory, run_node, run_node_with};
 pub use phases::{Milestone, MilestoneLog, MilestoneRecord, Subject};
 pub use table_usage::TableUsage;
 pub use voters::{

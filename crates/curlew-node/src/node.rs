@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use curlew_client::configuration_history;
-use curlew_protocol::{DurableState, Replica, ReplicaConfig, StateMachine};
+use curlew_protocol::DurableState;
 use curlew_server::{ConnectionLimits, ViewPublisher};
 use curlew_types::{Cluster, View};
 
@@ -20,25 +20,7 @@ use crate::relay_file::persist_relay_reports;
 use crate::standby::Standby;
 use crate::storage::{FileDisk, Storage, StorageOptions};
 use crate::threads::{build_runtime, exit_with_failure, install_panic_hook};
-use crate::{Error, Membership, NodeConfig, storage};
-
-type WrapReplica = dyn Fn(Replica, ReplicaConfig) -> Box<dyn StateMachine>;
-
-/// Lets a test program change the behavior of a node.
-pub struct Hooks {
-    pub(crate) wrap_replica: Box<WrapReplica>,
-}
-
-impl Hooks {
-    /// In each epoch the node runs the state machine that `wrap_replica` returns.
-    pub fn new(
-        wrap_replica: impl Fn(Replica, ReplicaConfig) -> Box<dyn StateMachine> + 'static,
-    ) -> Self {
-        Self {
-            wrap_replica: Box::new(wrap_replica),
-        }
-    }
-}
+use crate::{Error, Hooks, Membership, NodeConfig, storage};
 
 /// Writes the data directory of a node that has never voted. Only cluster creation may call this:
 /// an existing node that starts from such a directory has forgotten its votes without knowing it.

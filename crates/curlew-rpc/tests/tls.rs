@@ -158,5 +158,9 @@ fn refuse_authority_and_credential_in_swapped_roles() {
     assert!(matches!(result, Err(tls::Error::NotAuthority)));
     let verifier = PeerVerifier::for_credentials(&generated.cluster).unwrap();
     let credential = Credential::from_pem(&authority.to_pem()).unwrap();
-    assert!(verifier.verify_credential(&credential).is_err());
+    assert!(
+        verifier
+            .verify_certificate(credential.get_certificate())
+            .is_err()
+    );
 }

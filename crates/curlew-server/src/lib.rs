@@ -9,6 +9,7 @@ mod metrics;
 mod publisher;
 mod relay_reports;
 mod server;
+mod shutdown;
 
 pub use exposition::{VERSION, build_metrics_response};
 pub use http_server::serve_http;
@@ -20,3 +21,4 @@ pub use server::{
     Caller, ConnectionId, GrpcServer, SERVER_NICE_INCREMENT, ServerOptions, add_health_service,
     decode_messages, encode_messages, lower_thread_priority,
 };
+pub use shutdown::listen_for_shutdown;

@@ -12,7 +12,6 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::buckets::{Buckets, Checksum, get_bucket_count};
 use crate::encoding::{EncodedRecord, EncodedRecords, check_limit, merge_records};
-use crate::join::join_sorted;
 use crate::key::Key;
 use crate::node::Node;
 use crate::{Delta, Error, Hash, KeyRange, Proof, Result, Table, VerifiedProof};
@@ -276,7 +275,9 @@ fn check_range(
         }
         let start = records.partition_point(|record| record.to_key() < first_key);
         let end = records.partition_point(|record| record.to_key() <= last_key);
-        let hash = join_sorted(&Table::default(), records[start..end].iter().copied()).get_root();
+        let hash = Table::default()
+            .join_sorted(records[start..end].iter().copied())
+            .get_root();
         if hash != *expected_hash {
             return reject_chunk(format!(
                 "subtree {first_key:?} has hash {hash}, expected {expected_hash}"

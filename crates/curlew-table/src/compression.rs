@@ -1,15 +1,17 @@
-//! The compressed form of a [`Delta`]: one column per field, in one zstd frame.
+//! The compressed form of a [`crate::Delta`]: one column per field, in one zstd frame.
 
 use std::io::{self, BufRead, Read, Write};
 
 use foldhash::HashMap;
 
-use crate::encoding::{MAX_RECORD_BYTES, Reader, check_encoding, check_limit, write_integer};
+use crate::encoding::{
+    EncodedRecord, MAX_RECORD_BYTES, Reader, check_encoding, check_limit, write_integer,
+};
 use crate::key::{
     IPV4_CANDIDATE_KIND, IPV6_CANDIDATE_KIND, KEY_SIZES, Key, MAX_KIND, count_common_bytes,
     is_entry_kind,
 };
-use crate::{Delta, Error, Result};
+use crate::{Error, Result};
 
 const FORMAT_VERSION: u8 = 1;
 const COMPRESSION_LEVEL: i32 = 1;
@@ -139,18 +141,21 @@ fn push_bytes(column: &mut Vec<u8>, bytes: &[u8]) {
     bytes.iter().for_each(|byte| column.push(*byte));
 }
 
-fn build_columns(delta: &Delta) -> [Vec<u8>; COLUMN_COUNT] {
+fn build_columns<'a>(
+    records: impl Iterator<Item = EncodedRecord<'a>>,
+    record_count: usize,
+) -> [Vec<u8>; COLUMN_COUNT] {
     let [
         mut key_headers,
         mut key_trailers,
         mut keys,
         mut suffix_sizes,
         mut suffixes,
-    ] = [(); 5].map(|()| Vec::with_capacity(2 * delta.len()));
-    let [mut integers, mut next_hops] = [delta.len(); 2].map(DictionaryWriter::with_capacity);
+    ] = [(); 5].map(|()| Vec::with_capacity(2 * record_count));
+    let [mut integers, mut next_hops] = [record_count; 2].map(DictionaryWriter::with_capacity);
     let mut previous_key: &[u8] = &[];
     let mut padded_key;
-    for record in delta.iter_encoded() {
+    for record in records {
         let key = record.get_key();
         if previous_key.len() < key.len() {
             padded_key = Key::from_bytes(previous_key);
@@ -309,13 +314,16 @@ fn decompress_frame(frame: &mut &[u8], max_size: u64) -> io::Result<Vec<u8>> {
     Ok(output)
 }
 
-pub(crate) fn compress_delta(delta: &Delta) -> Vec<u8> {
+pub(crate) fn compress_records<'a>(
+    records: impl Iterator<Item = EncodedRecord<'a>>,
+    record_count: usize,
+) -> Vec<u8> {
     let mut output = vec![FORMAT_VERSION];
-    write_integer(&mut output, delta.len() as u64);
-    if delta.is_empty() {
+    write_integer(&mut output, record_count as u64);
+    if record_count == 0 {
         return output;
     }
-    let columns = build_columns(delta);
+    let columns = build_columns(records, record_count);
     columns
         .iter()
         .for_each(|column| write_integer(&mut output, column.len() as u64));

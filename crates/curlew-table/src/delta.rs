@@ -63,7 +63,7 @@ impl Delta {
 
     /// Returns the compressed form for the network and the disk.
     pub fn encode(&self) -> Vec<u8> {
-        compression::compress_delta(self)
+        compression::compress_records(self.iter_encoded(), self.len())
     }
 
     /// Returns the number of records that an encoded delta declares.

@@ -2,18 +2,6 @@
 
 use crate::encoding::EncodedRecord;
 use crate::node::Node;
-use crate::{Delta, Table};
-
-impl Delta {
-    /// Returns the records that `table` does not dominate. That equals `table.join_delta(self).diff(table)`,
-    /// but reads only the nodes that the join reads, and none of their siblings.
-    pub fn remove_dominated(&self, table: &Table) -> Delta {
-        Delta::from_sorted(self.iter_encoded().filter(|record| {
-            let older = table.get_root_node().find_record(&record.to_key());
-            older.is_none_or(|older| older.get_value() < record.get_value())
-        }))
-    }
-}
 
 /// Returns, in key order, the records of `newer` that `older` does not dominate.
 pub(crate) fn iter_undominated<'a>(

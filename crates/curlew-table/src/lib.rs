@@ -2,7 +2,6 @@
 //!
 //! `docs/table-format.md` specifies the hashed bytes and the proof format.
 
-mod block;
 mod buckets;
 mod chunk;
 mod collection;

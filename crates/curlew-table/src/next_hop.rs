@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use std::num::NonZeroU8;
 use std::str::FromStr;
 
-use crate::{Error, Result, Route};
+use crate::{Error, Result};
 
 /// `IP` or `IP@WEIGHT`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,11 +54,4 @@ pub fn check_next_hop(address: IpAddr) -> Result<()> {
         _ => return Ok(()),
     };
     Err(Error::ImpossibleNextHop { address, class })
-}
-
-impl Route {
-    /// Applies [`check_next_hop`] to each next hop.
-    pub fn check_next_hops(&self) -> Result<()> {
-        self.next_hops.iter().copied().try_for_each(check_next_hop)
-    }
 }

@@ -24,6 +24,14 @@ pub struct Route {
 }
 
 impl Route {
+    /// Applies [`crate::check_next_hop`] to each next hop.
+    pub fn check_next_hops(&self) -> Result<()> {
+        self.next_hops
+            .iter()
+            .copied()
+            .try_for_each(crate::check_next_hop)
+    }
+
     /// Builds a route with a primary next hop and its backups.
     pub fn new(next_hops: &[IpAddr], metric: u32) -> Result<Self> {
         check_next_hop_count(next_hops.len())?;

@@ -5,7 +5,7 @@ use std::{fmt, net::IpAddr, ops::RangeInclusive, sync::Arc};
 use crate::delta::{encode_records, sort_records};
 use crate::diff::iter_undominated;
 use crate::encoding::EncodedRecord;
-use crate::join::{MAX_PASS_RECORD_COUNT, join_sorted, join_with_pool};
+use crate::join::{MAX_PASS_RECORD_COUNT, join_records};
 use crate::key::{DIGIT_BITS, IPV4_KIND, IPV6_KIND, Key, is_entry_kind};
 use crate::node::Node;
 use crate::pool::LocalPool;
@@ -144,14 +144,14 @@ impl Table {
     fn join_encoded(&mut self, unsorted_records: &[u8]) {
         let mut records = sort_records(unsorted_records).peekable();
         while records.peek().is_some() {
-            *self = join_sorted(self, records.by_ref().take(MAX_PASS_RECORD_COUNT));
+            *self = self.join_sorted(records.by_ref().take(MAX_PASS_RECORD_COUNT));
         }
     }
 
     /// Equals `join_records(delta.iter())`, but does not decode or sort the records.
     #[must_use]
     pub fn join_delta(&self, delta: &Delta) -> Table {
-        join_sorted(self, delta.iter_encoded())
+        self.join_sorted(delta.iter_encoded())
     }
 
     #[must_use]
@@ -166,10 +166,10 @@ impl Table {
         if other.dominates(self) {
             return other.clone();
         }
-        join_sorted(
-            self,
-            iter_undominated(other.get_root_node(), self.get_root_node()),
-        )
+        self.join_sorted(iter_undominated(
+            other.get_root_node(),
+            self.get_root_node(),
+        ))
     }
 
     /// Returns whether `other <= self` in the lattice.
@@ -209,24 +209,23 @@ impl Table {
         self.list_changed_origin_prefixes(other, |origin_id| origin_id == DEFAULT_ORIGIN_ID)
     }
 
-    /// Omits the tombstones of epochs below `minimum_epoch` (`docs/protocol.md` section 10). If there
-    /// are any, the result is a compact copy, so that dropping this table empties its slabs.
-    #[must_use]
-    pub fn remove_tombstones(&self, minimum_epoch: u64) -> Table {
-        self.collect_records(&crate::Collection::from_epoch(minimum_epoch))
+    /// Joins `records`, which have strictly increasing keys.
+    pub(crate) fn join_sorted<'a>(
+        &self,
+        records: impl Iterator<Item = EncodedRecord<'a>>,
+    ) -> Table {
+        self.join_with_pool(records, LocalPool::new)
     }
 
-    /// Like [`Self::remove_tombstones`], and also removes the records of removed origins.
-    pub fn collect_records(&self, collection: &crate::Collection) -> Table {
-        let iter_records = || self.get_root_node().iter_records(KeyRange::FULL);
-        let is_kept = |record: &EncodedRecord| !collection.removes_record(*record);
-        if self.get_route_count() == self.get_entry_count() && !self.has_origin_records()
-            || iter_records().all(|record| is_kept(&record))
-        {
-            return self.clone();
+    pub(crate) fn join_with_pool<'a>(
+        &self,
+        records: impl Iterator<Item = EncodedRecord<'a>>,
+        create_pool: fn() -> LocalPool,
+    ) -> Table {
+        let version = join_records(self.version.as_ref(), records, create_pool);
+        Table {
+            version: version.or_else(|| self.version.clone()),
         }
-        let records = iter_records().filter(is_kept);
-        join_with_pool(&Table::default(), records, LocalPool::new_compacting)
     }
 
     /// Returns the first `max_record_count` records of `range`, and the remainder of `range` if it
@@ -306,5 +305,16 @@ impl fmt::Debug for Table {
             .field("root", &self.get_root())
             .field("record_count", &self.get_record_count())
             .finish()
+    }
+}
+
+impl Delta {
+    /// Returns the records that `table` does not dominate. That equals `table.join_delta(self).diff(table)`,
+    /// but reads only the nodes that the join reads, and none of their siblings.
+    pub fn remove_dominated(&self, table: &Table) -> Delta {
+        Delta::from_sorted(self.iter_encoded().filter(|record| {
+            let older = table.get_root_node().find_record(&record.to_key());
+            older.is_none_or(|older| older.get_value() < record.get_value())
+        }))
     }
 }

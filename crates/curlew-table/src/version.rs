@@ -17,8 +17,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 
-use crate::block::{Allocator, Block, free_blocks};
 use crate::node::Node;
+use crate::node::block::{Allocator, Block, free_blocks};
 use crate::pool::LocalPool;
 
 /// The generation of the empty trie, which is in no tree.
@@ -218,7 +218,7 @@ mod tests {
     use rand::prelude::*;
 
     use super::*;
-    use crate::block::ALLOCATED_ADDRESSES;
+    use crate::node::block::ALLOCATED_ADDRESSES;
     use crate::{Entry, Prefix, Record, Route, Table};
 
     fn build_record(rng: &mut StdRng) -> Record {

@@ -168,3 +168,20 @@ impl CoordinatorToken {
         [cluster.get_hash().0, *node].concat()
     }
 }
+
+impl ClusterFile {
+    /// Signs the current contents, replacing any earlier signature of `key`. A signature on a plan
+    /// authorizes the [`Seal`] of the previous epoch, and never makes the plan a valid cluster file.
+    pub fn add_signature(&mut self, key: &AdministratorKey) {
+        let hash = self.compute_hash();
+        let signed = match self.previous_hash.filter(|_| self.is_plan()) {
+            Some(previous_hash) => {
+                key.sign_message(Domain::Seal, &Seal::build_message(previous_hash, hash))
+            }
+            None => key.sign_message(Domain::ClusterFile, &hash.0),
+        };
+        self.signatures
+            .retain(|other| other.public_key != signed.public_key);
+        self.signatures.push(signed);
+    }
+}

@@ -8,6 +8,8 @@ use ed25519_zebra::SigningKey;
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
+use crate::Cluster;
+use crate::NodeIndex;
 use crate::crypto::{bls, ed25519, threshold};
 use crate::text::{format_toml, parse_toml};
 use crate::{
@@ -287,3 +289,25 @@ macro_rules! implement_public_debug {
 }
 
 implement_public_debug!(BeaconShare, NodeKeys, OperatorKey, AdministratorKey);
+
+impl Cluster {
+    /// Returns the index of the node whose three public keys match `keys`.
+    pub fn check_node_keys(&self, keys: &NodeKeys) -> Result<NodeIndex> {
+        let identity_key = PublicKey(keys.get_identity_key());
+        let node = (self.find_node(&identity_key.0)).ok_or_else(|| {
+            Error::KeyMismatch(format!("no node has identity_key {identity_key}"))
+        })?;
+        if keys.get_vote_key() != self.get_node(node).vote_key {
+            return Err(Error::KeyMismatch(format!(
+                "vote_secret is not the secret of nodes[{node}].vote_key"
+            )));
+        }
+        let share_key = keys.get_beacon_share().map(BeaconShare::get_public_key);
+        if share_key != Some(self.get_file().beacon.share_keys[usize::from(node)]) {
+            return Err(Error::KeyMismatch(format!(
+                "beacon_share is missing or not the secret of beacon.share_keys[{node}]"
+            )));
+        }
+        Ok(node)
+    }
+}

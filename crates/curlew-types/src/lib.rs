@@ -3,9 +3,11 @@
 //! Each signed object has a wire type, which anyone can decode, and a verified type, which only
 //! its `verify_*` function constructs. `docs/formats.md` specifies the bytes.
 
+mod author;
 pub mod backup;
 mod certificate;
 mod cluster;
+mod control_update;
 mod crypto;
 mod decided;
 mod epoch;
@@ -27,14 +29,16 @@ mod term;
 mod text;
 mod view;
 
+pub use author::Author;
 pub use certificate::{
     Certificate, Header, PartialCertificate, Vote, WireCertificate, verify_certificate,
 };
 pub use cluster::{
     AdministratorSignature, Beacon, CLUSTER_FORMAT_VERSION, Cluster, ClusterFile, DEFAULT_LEASE_S,
     DEFAULT_ORIGIN_NAME, DerCertificate, EncryptedShare, FileChange, Labels, MIN_LEASE_S, NodeInfo,
-    OperatorInfo, OriginInfo, Policy, PrefixLengths, compute_max_faulty_count, compute_quorum,
+    OperatorInfo, OriginInfo, Policy, PrefixLengths,
 };
+pub use control_update::ControlUpdate;
 pub use crypto::{
     BlsPublicKey, BlsSignature, Domain, OperatorSignature, PublicKey, Signature, Signer,
     VerificationCounts, Verifier, get_verification_counts,
@@ -52,10 +56,10 @@ pub use node_set::NodeSet;
 pub use proposal::{SignedProposal, compute_batch_hash};
 pub use receipt::{Outcome, ProvenUpdates, Receipt, VerifiedReceipt};
 pub use request::{
-    Author, ControlUpdate, MAX_REQUEST_BYTES, MAX_REQUEST_UPDATE_COUNT, Request, WireRequest,
-    prefetch_requests, remove_redundant_requests, sign_boot_request, sign_control_request,
-    sign_control_request_with, sign_origin_request, sign_request, sign_request_with,
-    sign_tick_request, verify_pending_requests, verify_request, verify_requests,
+    MAX_REQUEST_BYTES, MAX_REQUEST_UPDATE_COUNT, Request, WireRequest, prefetch_requests,
+    remove_redundant_requests, sign_boot_request, sign_control_request, sign_control_request_with,
+    sign_origin_request, sign_request, sign_request_with, sign_tick_request,
+    verify_pending_requests, verify_request, verify_requests,
 };
 pub use selection::{
     Availability, CandidateSet, CandidateState, Explanation, OriginState, OriginStates,
@@ -94,3 +98,13 @@ pub fn encode_borsh(value: &impl borsh::BorshSerialize) -> Vec<u8> {
 /// Ends every error about `max_entry_count`.
 pub const TABLE_FULL_REMEDY: &str = "withdrawn prefixes count too: remove them with \
     `curlew admin collect-tombstones`, or raise max_entry_count with `curlew admin set-limit`";
+
+/// f in `docs/protocol.md` section 1.
+pub fn compute_max_faulty_count(node_count: usize) -> usize {
+    node_count.saturating_sub(1) / 3
+}
+
+/// q in `docs/protocol.md` section 1: any two sets of q nodes share more than f.
+pub fn compute_quorum(node_count: usize) -> usize {
+    (node_count + compute_max_faulty_count(node_count)) / 2 + 1
+}

@@ -40,6 +40,14 @@ pub fn print_json(value: &Value) -> io::Result<()> {
     print_line(value)
 }
 
+/// Prints `fields` if `json`, and otherwise `text`.
+pub fn print_result(text: impl Display, fields: &Value, json: bool) -> anyhow::Result<()> {
+    match json {
+        true => Ok(print_json(fields)?),
+        false => Ok(print_line(text)?),
+    }
+}
+
 /// Prints `value` before the exit. A service must exit even if nothing reads its output.
 pub fn print_final_json(value: Value) {
     let timeout = LogQueue::get().map_or(Duration::MAX, |_| Duration::from_secs(1));

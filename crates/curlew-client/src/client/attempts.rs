@@ -4,7 +4,7 @@ use curlew_types::{NodeIndex, NodeSet};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
-use super::failure::NodeFailure;
+use crate::failure::NodeFailure;
 
 type Completion<T> = (NodeIndex, Result<T, NodeFailure>);
 

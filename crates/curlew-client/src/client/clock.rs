@@ -11,11 +11,11 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep};
 
-use super::failure::NodeFailure;
 use super::pool::ConnectionPool;
 use super::read::request_certificate;
 use super::search::READ_TIMEOUT;
 use super::{Client, Read, get_unix_time_us};
+use crate::failure::NodeFailure;
 use crate::{Error, Result};
 
 /// Two clocks agree within this offset, which the nodes also allow between their own.

@@ -85,8 +85,7 @@ impl Client {
     ) -> Result<Option<EpochStart>> {
         let client = self.get_newest();
         let (nodes, cluster) = (client.0.connector.get_nodes(), client.get_cluster());
-        // A client with a pinned node believes it.
-        let trusted_count = nodes.len().min(cluster.get_max_faulty_count() + 1);
+        let trusted_count = client.0.connector.get_trusted_count();
         let quorum = nodes.len().min(cluster.get_quorum());
         let is_optional = epoch > cluster.get_file().minimum_request_epoch;
         let timeout = match is_optional {

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep_until};
 use tonic::Response;
 
 use super::Client;
-use super::failure::NodeFailure;
+use crate::failure::NodeFailure;
 
 /// Nodes that are asked for a later cluster file after an operation has failed.
 const POLLED_NODE_COUNT: usize = 4;

@@ -14,9 +14,9 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep};
 
-use super::failure::{FailureKind, FailureTally, NodeFailure};
 use super::read::request_certificate;
 use super::{Client, Read};
+use crate::failure::{FailureKind, FailureTally, NodeFailure};
 use crate::{Connector, Error, Result};
 
 /// Limit on one fresh read: new connections to all nodes, and a change of proposer. Long round
@@ -80,7 +80,7 @@ impl Client {
             .collect();
         let mut signed_heights = BTreeMap::new();
         let mut certificates: BTreeMap<NodeIndex, WireCertificate> = BTreeMap::new();
-        let mut failures = FailureTally::new(connector);
+        let mut failures = FailureTally::new(connector.get_trusted_count());
         let mut fresh_height = None;
 
         let timeout = self

@@ -1,11 +1,9 @@
 //! The client: signs, submits, fails over, reads and verifies. It trusts the cluster file and no node.
 
 mod attempts;
-pub(crate) mod certificates;
 pub(crate) mod clock;
 pub(crate) mod epoch_starts;
 mod epochs;
-pub(crate) mod failure;
 mod fresh;
 mod height_file;
 mod minimum_read_height;
@@ -20,7 +18,7 @@ mod watch;
 
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use crate::computation::run_computation;
 use bytes::Bytes;
@@ -32,7 +30,6 @@ use curlew_types::{
     WireCertificate, WireRequest, sign_request, verify_request,
 };
 use epochs::EpochState;
-use failure::{FailureKind, NodeFailure};
 use minimum_read_height::MinimumReadHeight;
 use parking_lot::Mutex;
 use pool::ConnectionPool;
@@ -43,6 +40,8 @@ pub use submit::{Commit, MAX_SUBMISSION_COUNT, SUBMIT_TIMEOUT, SubmitCounts};
 use versions::VersionTracker;
 pub use watch::ViewWatch;
 
+use crate::failure::{FailureKind, NodeFailure};
+use crate::get_unix_time_us;
 use crate::{ClientConfig, Connector, Error, Result};
 
 /// Limit on one status call, connection set-up included.
@@ -290,11 +289,4 @@ impl Client {
         };
         futures::future::try_join(certificate_check, proof_check).await
     }
-}
-
-/// The wall clock in microseconds since the Unix epoch, or 0 if it is set before that.
-pub fn get_unix_time_us() -> u64 {
-    SystemTime::UNIX_EPOCH
-        .elapsed()
-        .map_or(0, |elapsed| elapsed.as_micros() as u64)
 }

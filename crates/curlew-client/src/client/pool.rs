@@ -13,8 +13,8 @@ use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep_until};
 use tonic::{Response, Status};
 
-use super::failure::{FailureKind, NodeFailure};
 use crate::Connector;
+use crate::failure::{FailureKind, NodeFailure};
 use crate::transfer_monitor::TransferMonitor;
 
 /// The handshakes take two round trips, so this allows six more.

@@ -17,8 +17,8 @@ use curlew_types::{
 use tonic::{Response, Status};
 
 use super::Client;
-use super::failure::NodeFailure;
 use super::minimum_read_height::Durability;
+use crate::failure::NodeFailure;
 use crate::{Error, Result};
 
 /// Limit on a response without a proof. Those are asked of all nodes at once, and tonic reserves

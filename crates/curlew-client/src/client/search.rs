@@ -10,9 +10,9 @@ use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep};
 
 use super::attempts::Attempts;
-use super::failure::{FailureTally, NodeFailure};
 use super::placement::{MAX_CONNECTION_COUNT, estimate_round_trip, take_next_node};
 use super::{Client, Read, get_unix_time_us};
+use crate::failure::{FailureTally, NodeFailure};
 use crate::transfer_monitor::{PROGRESS_INTERVAL, compute_max_transfer_delay};
 use crate::{Connector, Error, Result};
 
@@ -148,7 +148,7 @@ impl Client {
                 started_at,
                 max_progress_at,
                 attempts: Attempts::new(max_progress_at + READ_TIMEOUT),
-                failures: FailureTally::new(&client.0.connector),
+                failures: FailureTally::new(client.0.connector.get_trusted_count()),
                 is_wide: false,
                 lagging_nodes: NodeSet::default(),
                 newest: None,

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use crate::client::failure::NodeFailure;
+use crate::failure::NodeFailure;
 use crate::{Connector, Error, Result, sanitize_message};
 
 /// A node that has not answered after this long counts as unreachable, until it does.

@@ -5,7 +5,7 @@ use futures::FutureExt;
 
 use super::Context;
 use super::subscription::{MAX_UNVERIFIED_BYTES, Subscription, UnverifiedUpdate};
-use crate::client::failure::{FailureKind, NodeFailure};
+use crate::failure::{FailureKind, NodeFailure};
 
 /// Consecutive updates. Only the last certificate is verified, since its root covers every delta.
 pub(super) struct Batch {

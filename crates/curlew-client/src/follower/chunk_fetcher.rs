@@ -18,8 +18,8 @@ use super::Context;
 use super::batch::TransferOffer;
 use super::snapshot::{SnapshotStream, UnverifiedChunk};
 use super::subscription::{Subscription, finish_call};
-use crate::client::failure::NodeFailure;
 use crate::computation::run_computation;
+use crate::failure::NodeFailure;
 use crate::table_sync::{self, DeltaSender, RANGE_COUNT};
 
 /// Chunks that are verified at one time. More would only wait for the one thread that joins them.

@@ -14,7 +14,7 @@ use super::subscription::Subscription;
 use super::transfer::Transfer;
 use super::upstreams::{Candidate, Upstream, Upstreams, build_error};
 use super::{Context, STABLE_PERIOD, add_jitter};
-use crate::client::failure::{FailureKind, NodeFailure};
+use crate::failure::{FailureKind, NodeFailure};
 use crate::{Connector, Error, Result};
 
 /// Most upstreams that one search asks.

@@ -34,7 +34,7 @@ pub use self::subscription::{Subscription, UnverifiedUpdate};
 pub use self::upstream_addresses::{UpstreamAddresses, watch_upstream_addresses};
 pub use self::upstreams::Upstream;
 use self::upstreams::{PROBE_TIMEOUT, Upstreams};
-use crate::client::failure::{FailureKind, NodeFailure};
+use crate::failure::{FailureKind, NodeFailure};
 use crate::{Connector, Error, Result};
 
 /// Most concurrent searches for an upstream by the followers of one configuration.

@@ -11,8 +11,8 @@ use super::Context;
 use super::batch::Batch;
 use super::subscription::{Subscription, UnverifiedUpdate};
 use super::transfer::Transfer;
-use crate::client::failure::{FailureKind, NodeFailure};
 use crate::computation::run_computation;
+use crate::failure::{FailureKind, NodeFailure};
 
 /// Most memory in the records of one delta: about a million IPv4 routes.
 const MAX_DECODED_DELTA_BYTES: usize = 32 << 20;

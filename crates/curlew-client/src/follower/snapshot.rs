@@ -9,7 +9,7 @@ use curlew_types::WireCertificate;
 use tonic::Streaming;
 
 use super::subscription::finish_call;
-use crate::client::failure::NodeFailure;
+use crate::failure::NodeFailure;
 
 pub(super) struct UnverifiedChunk {
     pub certificate: WireCertificate,

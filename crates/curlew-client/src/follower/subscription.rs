@@ -8,7 +8,7 @@ use curlew_rpc::transport::Channel;
 use curlew_types::{Height, WireCertificate};
 use tonic::{Code, Response, Status, Streaming};
 
-use crate::client::failure::NodeFailure;
+use crate::failure::NodeFailure;
 
 /// Most bytes of deltas that a follower holds before it has verified them.
 pub(super) const MAX_UNVERIFIED_BYTES: usize = 128 << 20;

@@ -23,7 +23,7 @@ use super::batch::{Batch, TransferOffer};
 use super::chunk_fetcher::{ChunkFetcher, Progress};
 use super::subscription::{Subscription, finish_call};
 use super::{Context, Upstream};
-use crate::client::failure::{FailureKind, NodeFailure};
+use crate::failure::{FailureKind, NodeFailure};
 use crate::table_sync::join_chunks;
 
 /// An upstream that covers fewer records in one interval is raced against another over this many.

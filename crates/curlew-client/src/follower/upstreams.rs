@@ -19,7 +19,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::{FollowerConfig, FollowerStatus};
-use crate::client::failure::{FailureKind, NodeFailure};
+use crate::failure::{FailureKind, NodeFailure};
 use crate::{Error, Result, get_unix_time_us};
 
 /// Limit on connecting to one candidate and getting its certificate.

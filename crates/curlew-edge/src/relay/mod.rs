@@ -6,6 +6,7 @@ mod health;
 mod http;
 mod installer;
 mod kernel;
+mod kernel_config;
 mod metrics;
 mod netlink;
 mod report;
@@ -28,7 +29,6 @@ use curlew_table::Prefix;
 use curlew_types::{Certificate, ReaderProfile, SelectedTable, View, ViewHistory};
 use parking_lot::{Mutex, RwLock};
 use tokio::net::TcpListener;
-use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{oneshot, watch};
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio_util::sync::CancellationToken;
@@ -36,9 +36,9 @@ use tokio_util::sync::CancellationToken;
 pub use self::forwarding::{ForwardingTable, RouteMatch};
 use self::health::{Checker, Health};
 use self::installer::Installer;
-pub use self::kernel::KernelConfig;
 use self::kernel::KernelMirror;
 pub use self::kernel::{KernelStatus, RemovedCounts, remove_kernel_routes};
+pub use self::kernel_config::KernelConfig;
 use self::metrics::RelayMetrics;
 pub use self::netlink::route::ForwardingPath;
 pub use self::resolver::Resolution;
@@ -418,10 +418,7 @@ impl Drop for Relay {
 /// Once all ports are bound and a stored view is served, one line that starts with `listening` goes
 /// to standard output.
 pub async fn run_edge(config: RelayConfig) -> Result<()> {
-    let (mut terminate, mut interrupt) = (
-        signal(SignalKind::terminate())?,
-        signal(SignalKind::interrupt())?,
-    );
+    let shutdown = curlew_server::listen_for_shutdown()?;
     let (mut relay, catch_up) = Relay::start_tasks(config).await?;
     let addresses = [
         ("http", relay.get_http_address()),
@@ -437,8 +434,7 @@ pub async fn run_edge(config: RelayConfig) -> Result<()> {
         writeln!(io::stdout(), "listening{addresses}")
     });
     tokio::select! {
-        _ = terminate.recv() => {}
-        _ = interrupt.recv() => {}
+        () = shutdown => {}
         Some(result) = relay.tasks.join_next() => result.map_err(io::Error::from)??,
     }
     relay.stop().await;

@@ -13,7 +13,7 @@ use rustls::{
     SignatureScheme,
 };
 
-use super::{Credential, Error, get_crypto_provider};
+use super::{Error, get_crypto_provider};
 
 /// The bytes that precede an Ed25519 key in its SubjectPublicKeyInfo (RFC 8410 section 4).
 const ED25519_SPKI_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
@@ -101,9 +101,12 @@ impl PeerVerifier {
             .is_ok_and(|token: CoordinatorToken| token.verify(cluster, &key).is_ok())
     }
 
-    /// Checks that a peer with `credential` would be accepted now.
-    pub fn verify_credential(&self, credential: &Credential) -> Result<(), rustls::Error> {
-        self.verify_peer(credential.get_certificate(), UnixTime::now())
+    /// Checks that a peer with `certificate` would be accepted now.
+    pub fn verify_certificate(
+        &self,
+        certificate: &CertificateDer<'_>,
+    ) -> Result<(), rustls::Error> {
+        self.verify_peer(certificate, UnixTime::now())
     }
 
     fn verify_peer(

@@ -5,10 +5,10 @@
 
 use std::ops::Range;
 
-use crate::block::Block;
 use crate::encoding::{EncodedRecord, merge_records};
 use crate::hash::Hash;
 use crate::key::{DIGIT_BITS, FAN_OUT, count_common_digits, get_digit};
+use crate::node::block::Block;
 use crate::node::{Branch, Counts, MAX_BRANCH_MESSAGE_BYTES, MAX_LEAF_RECORD_COUNT, Node, Path};
 use crate::prefetch::prefetch_value;
 use crate::version::Edit;

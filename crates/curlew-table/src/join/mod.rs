@@ -6,17 +6,16 @@
 
 mod group;
 
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 use std::thread;
 
 use group::{GroupJoin, KeyedRecord, Task};
 use parking_lot::Mutex;
 
-use crate::Table;
 use crate::encoding::EncodedRecord;
 use crate::node::Node;
 use crate::pool::LocalPool;
-use crate::version::Edit;
+use crate::version::{Edit, Version};
 
 /// Bounds the records, and so the temporary memory, of one pass over the trie.
 pub(crate) const MAX_PASS_RECORD_COUNT: usize = 1 << 14;
@@ -29,36 +28,26 @@ const MIN_THREAD_RECORD_COUNT: usize = 1500;
 static MAX_THREAD_COUNT: LazyLock<usize> =
     LazyLock::new(|| thread::available_parallelism().map_or(1, |count| count.get().min(2)));
 
-/// Joins `records`, which have strictly increasing keys, into `table`.
-pub(crate) fn join_sorted<'a>(
-    table: &Table,
-    records: impl Iterator<Item = EncodedRecord<'a>>,
-) -> Table {
-    join_with_pool(table, records, LocalPool::new)
-}
-
-/// Like [`join_sorted`]. Each thread allocates its nodes from a result of `create_pool`.
-pub(crate) fn join_with_pool<'a>(
-    table: &Table,
+/// Joins `records`, which have strictly increasing keys, into `version`. Returns `None` if that dominates
+/// them. Each thread allocates its nodes from a result of `create_pool`.
+pub(crate) fn join_records<'a>(
+    version: Option<&Arc<Version>>,
     records: impl Iterator<Item = EncodedRecord<'a>>,
     create_pool: fn() -> LocalPool,
-) -> Table {
+) -> Option<Arc<Version>> {
     let mut records = records.map(KeyedRecord::new).peekable();
-    let mut edit = Edit::new(table.version.as_ref(), create_pool());
+    let mut edit = Edit::new(version, create_pool());
     let mut root = None;
     while records.peek().is_some() {
         let records = records.by_ref().take(MAX_PASS_RECORD_COUNT).collect();
-        let old_root = root.as_ref().unwrap_or(table.get_root_node());
+        let old_root = root
+            .as_ref()
+            .unwrap_or(version.map_or(&Node::EMPTY, |version| version.get_root()));
         root = join_pass(old_root, records, &mut edit, create_pool).or(root);
     }
-    match root {
-        None => table.clone(),
-        // SAFETY: a node is the subject of one task of a pass, which replaces it exactly if its
-        // result lacks it. Every changed result becomes a child of its parent task's result.
-        Some(root) => Table {
-            version: Some(unsafe { edit.finish(root) }),
-        },
-    }
+    // SAFETY: a node is the subject of one task of a pass, which replaces it exactly if its
+    // result lacks it. Every changed result becomes a child of its parent task's result.
+    root.map(|root| unsafe { edit.finish(root) })
 }
 
 /// Returns `None` if `root` dominates `records`.

@@ -1,6 +1,7 @@
 //! The files of a testnet: its manifest, cluster file, keys and configurations.
 
 mod creation;
+mod hosts;
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -12,8 +13,9 @@ use curlew_table::Prefix;
 use curlew_types::{Cluster, NodeIndex, OperatorKey, RegionIndex};
 use serde::{Deserialize, Serialize};
 
+pub use self::hosts::Host;
 use crate::error::{Context, ensure_input};
-use crate::{AddressPlan, Host, Result, Topology};
+use crate::{AddressPlan, Result, Topology};
 
 const MANIFEST_VERSION: u64 = 1;
 const MANIFEST_FILE: &str = "testnet.json";

@@ -1,17 +1,18 @@
 //! The fields of the cluster file.
 
+use std::collections::BTreeMap;
+use std::fmt;
 use std::net::SocketAddr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use curlew_table::{OriginId, Prefix, Table};
 use serde::{Deserialize, Serialize};
 
-use super::{OriginInfo, PrefixLengths};
 use crate::crypto::ed25519;
 use crate::text::{format_toml, parse_versioned_toml};
 use crate::{
-    AdministratorKey, BlsPublicKey, BlsSignature, Domain, Hash, NodeKey, OperatorId, PublicKey,
-    RegionIndex, Result, Seal, Signature, encode_borsh,
+    BlsPublicKey, BlsSignature, Domain, Hash, NodeKey, OperatorId, PublicKey, RegionIndex, Result,
+    Signature, encode_borsh,
 };
 
 /// The newest `format_version` of a cluster file.
@@ -157,12 +158,6 @@ impl ClusterFile {
         self.format_version >= 2
     }
 
-    /// Checks every field and key, but not the signatures.
-    pub fn check_contents(&self) -> Result<()> {
-        super::validation::check_fields(self)?;
-        super::validation::verify_keys(self)
-    }
-
     pub fn to_toml(&self) -> String {
         format_toml(self)
     }
@@ -229,19 +224,62 @@ impl ClusterFile {
         }
         plan
     }
+}
 
-    /// Signs the current contents, replacing any earlier signature of `key`. A signature on a plan
-    /// authorizes the [`Seal`] of the previous epoch, and never makes the plan a valid cluster file.
-    pub fn add_signature(&mut self, key: &AdministratorKey) {
-        let hash = self.compute_hash();
-        let signed = match self.previous_hash.filter(|_| self.is_plan()) {
-            Some(previous_hash) => {
-                key.sign_message(Domain::Seal, &Seal::build_message(previous_hash, hash))
-            }
-            None => key.sign_message(Domain::ClusterFile, &hash.0),
-        };
-        self.signatures
-            .retain(|other| other.public_key != signed.public_key);
-        self.signatures.push(signed);
+/// A relay's labels, or those that a selector requires.
+pub type Labels = BTreeMap<String, String>;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OriginInfo {
+    /// From 1. No later origin gets the id of a removed one.
+    pub id: OriginId,
+    pub name: String,
+    /// The candidate with the lowest distance wins. That of `default` is 0.
+    pub distance: u32,
+    /// 0 for an origin without a lease, which is never stale.
+    pub lease_s: u32,
+    /// These may write, renew and drain the origin.
+    pub operators: Vec<OperatorId>,
+    /// Among equal candidates, the readers of this region prefer this origin's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub region: Option<String>,
+    /// A reader ignores the origin unless it has all of these labels.
+    #[serde(default, skip_serializing_if = "Labels::is_empty")]
+    pub relay_selector: Labels,
+}
+
+/// An inclusive range, written as `[min, max]`.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(try_from = "Vec<u8>", into = "Vec<u8>")]
+pub struct PrefixLengths {
+    pub min: u8,
+    pub max: u8,
+}
+
+impl TryFrom<Vec<u8>> for PrefixLengths {
+    type Error = String;
+
+    fn try_from(lengths: Vec<u8>) -> Result<Self, String> {
+        match lengths[..] {
+            [min, max] => Ok(Self { min, max }),
+            _ => Err(format!(
+                "prefix lengths are {lengths:?}, expected [MIN, MAX]"
+            )),
+        }
+    }
+}
+
+impl From<PrefixLengths> for Vec<u8> {
+    fn from(lengths: PrefixLengths) -> Self {
+        vec![lengths.min, lengths.max]
+    }
+}
+
+impl fmt::Display for PrefixLengths {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "[{}, {}]", self.min, self.max)
     }
 }

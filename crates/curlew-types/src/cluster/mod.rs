@@ -7,6 +7,7 @@ mod file;
 mod origins;
 mod policy;
 mod validation;
+mod verifier;
 
 use std::collections::HashMap;
 use std::fmt;
@@ -16,27 +17,19 @@ pub use changes::FileChange;
 pub(crate) use field_checks::{build_field_error, check_range};
 pub use file::{
     AdministratorSignature, Beacon, CLUSTER_FORMAT_VERSION, ClusterFile, DerCertificate,
-    EncryptedShare, NodeInfo, OperatorInfo,
+    EncryptedShare, Labels, NodeInfo, OperatorInfo, OriginInfo, PrefixLengths,
 };
-pub use origins::{DEFAULT_LEASE_S, DEFAULT_ORIGIN_NAME, Labels, MIN_LEASE_S, OriginInfo};
-pub use policy::{Policy, PrefixLengths};
+pub use origins::{DEFAULT_LEASE_S, DEFAULT_ORIGIN_NAME, MIN_LEASE_S};
+pub use policy::Policy;
 pub(crate) use validation::check_node_count;
 
-use crate::crypto::{ClusterVerifier, SignatureCache};
+use self::verifier::ClusterVerifier;
+use crate::crypto::SignatureCache;
 use crate::{
-    BeaconShare, Domain, Error, Hash, Height, NodeIndex, NodeKey, NodeKeys, NodeSet, OperatorId,
-    PublicKey, RegionIndex, Result, Verifier,
+    Domain, Error, Hash, Height, NodeIndex, NodeKey, NodeSet, OperatorId, RegionIndex, Result,
+    Verifier,
 };
-
-/// f in `docs/protocol.md` section 1.
-pub fn compute_max_faulty_count(node_count: usize) -> usize {
-    node_count.saturating_sub(1) / 3
-}
-
-/// q in `docs/protocol.md` section 1: any two sets of q nodes share more than f.
-pub fn compute_quorum(node_count: usize) -> usize {
-    (node_count + compute_max_faulty_count(node_count)) / 2 + 1
-}
+use crate::{compute_max_faulty_count, compute_quorum};
 
 /// A cluster file with valid fields, signed by the threshold of its own administrator keys.
 #[derive(Clone)]
@@ -98,26 +91,6 @@ impl Cluster {
     /// `cluster_file`. Clients rely on the signatures, as they do for the choice of keys.
     pub fn verify_keys(&self) -> Result<()> {
         validation::verify_keys(&self.file)
-    }
-
-    /// Returns the index of the node whose three public keys match `keys`.
-    pub fn check_node_keys(&self, keys: &NodeKeys) -> Result<NodeIndex> {
-        let identity_key = PublicKey(keys.get_identity_key());
-        let node = (self.find_node(&identity_key.0)).ok_or_else(|| {
-            Error::KeyMismatch(format!("no node has identity_key {identity_key}"))
-        })?;
-        if keys.get_vote_key() != self.get_node(node).vote_key {
-            return Err(Error::KeyMismatch(format!(
-                "vote_secret is not the secret of nodes[{node}].vote_key"
-            )));
-        }
-        let share_key = keys.get_beacon_share().map(BeaconShare::get_public_key);
-        if share_key != Some(self.file.beacon.share_keys[usize::from(node)]) {
-            return Err(Error::KeyMismatch(format!(
-                "beacon_share is missing or not the secret of beacon.share_keys[{node}]"
-            )));
-        }
-        Ok(node)
     }
 
     /// Checks that `administrator_threshold` distinct administrator keys signed `message`.

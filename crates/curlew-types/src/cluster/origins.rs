@@ -1,11 +1,8 @@
 //! The origins of a cluster file, and the rules that keep their ids unambiguous.
 
-use std::collections::BTreeMap;
-
-use borsh::{BorshDeserialize, BorshSerialize};
 use curlew_table::{DEFAULT_ORIGIN_ID, OriginId};
-use serde::{Deserialize, Serialize};
 
+use super::OriginInfo;
 use super::field_checks::{build_field_error, check_range, check_unique};
 use super::{Cluster, ClusterFile};
 use crate::{Author, Error, OperatorId, Result};
@@ -22,29 +19,6 @@ const MAX_ORIGIN_COUNT: usize = 1024;
 const MAX_NAME_BYTES: usize = 64;
 /// The rate limit of one origin's renewals, which do not count toward that of their operator.
 const MAX_RENEWALS_PER_SECOND: u32 = 20;
-
-/// A relay's labels, or those that a selector requires.
-pub type Labels = BTreeMap<String, String>;
-
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct OriginInfo {
-    /// From 1. No later origin gets the id of a removed one.
-    pub id: OriginId,
-    pub name: String,
-    /// The candidate with the lowest distance wins. That of `default` is 0.
-    pub distance: u32,
-    /// 0 for an origin without a lease, which is never stale.
-    pub lease_s: u32,
-    /// These may write, renew and drain the origin.
-    pub operators: Vec<OperatorId>,
-    /// Among equal candidates, the readers of this region prefer this origin's.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub region: Option<String>,
-    /// A reader ignores the origin unless it has all of these labels.
-    #[serde(default, skip_serializing_if = "Labels::is_empty")]
-    pub relay_selector: Labels,
-}
 
 impl ClusterFile {
     /// Whether `format_version` has origins, leases and drains.

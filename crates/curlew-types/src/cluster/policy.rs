@@ -1,50 +1,12 @@
 //! Which updates an operator may sign. The rules read only an update and the cluster file, so
 //! they are part of a request's validity.
 
-use std::fmt;
 use std::net::IpAddr;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use curlew_table::{DEFAULT_ORIGIN_ID, DrainTarget, OriginId, Prefix, Route};
-use serde::{Deserialize, Serialize};
 
-use super::{Cluster, OperatorInfo};
+use super::{Cluster, OperatorInfo, PrefixLengths};
 use crate::{ControlUpdate, Error, OperatorId, Result};
-
-/// An inclusive range, written as `[min, max]`.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
-)]
-#[serde(try_from = "Vec<u8>", into = "Vec<u8>")]
-pub struct PrefixLengths {
-    pub min: u8,
-    pub max: u8,
-}
-
-impl TryFrom<Vec<u8>> for PrefixLengths {
-    type Error = String;
-
-    fn try_from(lengths: Vec<u8>) -> Result<Self, String> {
-        match lengths[..] {
-            [min, max] => Ok(Self { min, max }),
-            _ => Err(format!(
-                "prefix lengths are {lengths:?}, expected [MIN, MAX]"
-            )),
-        }
-    }
-}
-
-impl From<PrefixLengths> for Vec<u8> {
-    fn from(lengths: PrefixLengths) -> Self {
-        vec![lengths.min, lengths.max]
-    }
-}
-
-impl fmt::Display for PrefixLengths {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "[{}, {}]", self.min, self.max)
-    }
-}
 
 /// One operator's permissions in one epoch.
 #[derive(Clone, Copy)]

@@ -4,7 +4,8 @@ use std::fmt::Display;
 use std::net::SocketAddr;
 
 use super::field_checks::{build_field_error, check_range, check_unique};
-use crate::crypto::{ClusterVerifier, bls, ed25519};
+use super::verifier::ClusterVerifier;
+use crate::crypto::{bls, ed25519};
 use crate::text::check_version_up_to;
 use crate::{CLUSTER_FORMAT_VERSION, ClusterFile, MAX_NODE_COUNT, PublicKey, Result};
 
@@ -274,4 +275,12 @@ pub(super) fn verify_keys(file: &ClusterFile) -> Result<()> {
         ));
     }
     ClusterVerifier::new(file)?.check_beacon()
+}
+
+impl ClusterFile {
+    /// Checks every field and key, but not the signatures.
+    pub fn check_contents(&self) -> Result<()> {
+        check_fields(self)?;
+        verify_keys(self)
+    }
 }

@@ -22,10 +22,10 @@ pub fn get_verification_counts() -> VerificationCounts {
     }
 }
 
-pub(super) fn count_bls_verification() {
+pub(crate) fn count_bls_verification() {
     BLS_COUNT.fetch_add(1, Relaxed);
 }
 
-pub(super) fn count_ed25519_verifications(signature_count: usize) {
+pub(crate) fn count_ed25519_verifications(signature_count: usize) {
     ED25519_COUNT.fetch_add(signature_count as u64, Relaxed);
 }

@@ -45,7 +45,7 @@ impl RequestSigningKey {
     }
 }
 
-pub(super) fn build_item(
+pub(crate) fn build_item(
     key: PublicKey,
     domain: Domain,
     message: &[u8],
@@ -66,7 +66,7 @@ pub(crate) fn verify_message(
         .is_ok()
 }
 
-pub(super) fn verify_batch(mut items: impl ExactSizeIterator<Item = batch::Item>) -> bool {
+pub(crate) fn verify_batch(mut items: impl ExactSizeIterator<Item = batch::Item>) -> bool {
     if items.len() == 1 {
         return items.all(|item| item.verify_single().is_ok());
     }

@@ -3,15 +3,14 @@
 pub(crate) mod bls;
 #[cfg(all(feature = "commonware", target_arch = "x86_64"))]
 mod commonware;
-mod counts;
+pub(crate) mod counts;
 pub(crate) mod ed25519;
-mod operator_batch;
-mod operator_key;
-mod signature_cache;
+pub(crate) mod operator_batch;
+pub(crate) mod operator_key;
+pub(crate) mod signature_cache;
 #[cfg(test)]
-mod test_vectors;
+pub(crate) mod test_vectors;
 pub(crate) mod threshold;
-mod verifier;
 
 use std::fmt;
 
@@ -19,7 +18,6 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub use counts::{VerificationCounts, get_verification_counts};
 use serde::{Deserialize, Serialize};
 pub(crate) use signature_cache::SignatureCache;
-pub(crate) use verifier::ClusterVerifier;
 
 use crate::{NodeIndex, NodeSet, OperatorId};
 

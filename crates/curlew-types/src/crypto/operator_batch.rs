@@ -13,7 +13,7 @@ static MAX_THREAD_COUNT: LazyLock<usize> =
     LazyLock::new(|| thread::available_parallelism().map_or(1, |count| count.get().min(4)));
 
 /// Returns whether all `items` are valid. A large batch is split over threads.
-pub(super) fn verify_items(mut items: Vec<Item<'_>>) -> bool {
+pub(crate) fn verify_items(mut items: Vec<Item<'_>>) -> bool {
     let thread_count = MAX_THREAD_COUNT.min(items.len() / MIN_THREAD_ITEM_COUNT);
     if thread_count < 2 {
         return verify_part(&items);
@@ -48,7 +48,7 @@ fn verify_part(items: &[Item<'_>]) -> bool {
     verify_with_zebra(items)
 }
 
-pub(super) fn verify_with_zebra(items: &[Item<'_>]) -> bool {
+pub(crate) fn verify_with_zebra(items: &[Item<'_>]) -> bool {
     ed25519::verify_batch(items.iter().map(|&Item { key, signed }| {
         let domain = Domain::OperatorRequest;
         ed25519::build_item(key.bytes, domain, &signed.message, &signed.signature)

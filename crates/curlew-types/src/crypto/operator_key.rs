@@ -2,7 +2,7 @@
 
 use super::{OperatorSignature, PublicKey};
 
-pub(super) struct OperatorPublicKey {
+pub(crate) struct OperatorPublicKey {
     pub bytes: PublicKey,
     /// Computed at its first use. `None` if `bytes` encodes no point.
     #[cfg(all(feature = "commonware", target_arch = "x86_64"))]
@@ -20,7 +20,7 @@ impl OperatorPublicKey {
 }
 
 #[derive(Clone, Copy)]
-pub(super) struct Item<'a> {
+pub(crate) struct Item<'a> {
     pub key: &'a OperatorPublicKey,
     pub signed: &'a OperatorSignature,
 }

@@ -17,7 +17,7 @@ const SET_COUNT: usize = 1 << 16;
 
 /// Covers every input of a verification, so a cached result is the one that it would compute.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub(super) struct CacheKey([u64; 4]);
+pub(crate) struct CacheKey([u64; 4]);
 
 impl CacheKey {
     pub fn new(key: PublicKey, signed: &OperatorSignature) -> Self {
@@ -50,7 +50,7 @@ impl SignatureCache {
     }
 
     /// Removes the `signatures` that are cached or repeated.
-    pub(super) fn remove_verified<T>(&self, signatures: &mut Vec<(CacheKey, T)>) {
+    pub(crate) fn remove_verified<T>(&self, signatures: &mut Vec<(CacheKey, T)>) {
         let sets = self.sets.lock().expect("no holder of the lock panics");
         // The misses of this short loop overlap.
         let get_set = |(key, _): &(CacheKey, T)| sets.get(self.get_set_index(key)).copied();
@@ -62,7 +62,7 @@ impl SignatureCache {
         });
     }
 
-    pub(super) fn insert_verified(&self, keys: impl IntoIterator<Item = CacheKey>) {
+    pub(crate) fn insert_verified(&self, keys: impl IntoIterator<Item = CacheKey>) {
         let mut sets = self.sets.lock().expect("no holder of the lock panics");
         if sets.is_empty() {
             // Zeroed pages take memory only once they are written.

@@ -2,19 +2,18 @@
 //!
 //! Validity depends only on a request's bytes and the cluster file (`docs/protocol.md` section 2).
 
-mod control;
 mod redundancy;
 mod updates;
 mod wire;
 
 use std::ops::Deref;
 
-pub use self::control::ControlUpdate;
 pub use self::redundancy::remove_redundant_requests;
 use curlew_table::{BootRecord, DEFAULT_ORIGIN_ID, OriginId, Table, Update, check_next_hop};
 use wire::Kind;
-pub use wire::{Author, MAX_REQUEST_BYTES, MAX_REQUEST_UPDATE_COUNT, WireRequest};
+pub use wire::{MAX_REQUEST_BYTES, MAX_REQUEST_UPDATE_COUNT, WireRequest};
 
+use crate::{Author, ControlUpdate};
 use crate::{
     Cluster, Domain, Error, Hash, NodeIndex, OperatorId, OperatorKey, OperatorSignature, Result,
     Signature, Signer,

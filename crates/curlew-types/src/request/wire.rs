@@ -12,9 +12,9 @@ use curlew_table::{
 };
 use sha2::{Digest, Sha256};
 
-use super::ControlUpdate;
 use super::updates::{EncodedUpdate, UpdateReader, encode_updates};
 use crate::text::check_version;
+use crate::{Author, ControlUpdate};
 use crate::{
     Error, FORMAT_VERSION, Hash, NodeIndex, NodeKey, OperatorId, RequestId, Result, Signature,
     encode_borsh,
@@ -28,25 +28,6 @@ pub const MAX_REQUEST_BYTES: usize = 1_680_000;
 const SIGNATURE_COST: usize = 10;
 /// The lookups of this many updates of one request overlap their cache misses.
 const PREFETCH_KEY_COUNT: usize = 64;
-
-/// Whose queues and rate limit a request uses.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Author {
-    Operator(OperatorId),
-    Node(NodeIndex),
-    /// A renewal, which any operator of the origin can sign. It never waits for that operator's routes.
-    Origin(OriginId),
-}
-
-impl fmt::Display for Author {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Operator(operator_id) => write!(formatter, "operator_id {operator_id}"),
-            Self::Node(node) => write!(formatter, "node {node}"),
-            Self::Origin(origin_id) => write!(formatter, "origin_id {origin_id}"),
-        }
-    }
-}
 
 /// The fields after a request's format version and epoch.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]

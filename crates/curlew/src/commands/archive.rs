@@ -10,9 +10,8 @@ use curlew_client::{ClientConfig, Connector};
 use curlew_types::{Cluster, View};
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
-use tokio::signal::unix::{SignalKind, signal};
 
-use super::edge::{check_address, resolve_address};
+use super::values::{check_address, resolve_address};
 use crate::{GlobalOptions, output};
 
 #[derive(Args)]
@@ -45,14 +44,7 @@ pub fn run_archive(arguments: ArchiveArguments, options: &GlobalOptions) -> anyh
         std::thread::spawn(move || output::print_certified(text, fields, &certificate, json));
     };
     super::block_on(async {
-        let mut terminate = signal(SignalKind::terminate())?;
-        let mut interrupt = signal(SignalKind::interrupt())?;
-        let shutdown = async {
-            tokio::select! {
-                _ = terminate.recv() => {}
-                _ = interrupt.recv() => {}
-            }
-        };
+        let shutdown = curlew_server::listen_for_shutdown()?;
         let mut listener = None;
         if let Some(text) = &arguments.http_listen {
             let result = TcpListener::bind(resolve_address("--http-listen", text)?).await;
@@ -65,15 +57,13 @@ pub fn run_archive(arguments: ArchiveArguments, options: &GlobalOptions) -> anyh
 
 pub fn verify_archive(directory: &Path, cluster: Cluster, json: bool) -> anyhow::Result<()> {
     let coverage = Archive::open(directory, cluster)?.verify_views()?;
-    if json {
-        let mut fields = json!({ "valid": true, "kind": "archive" });
-        output::merge_fields(&mut fields, describe_coverage(&coverage));
-        return Ok(output::print_json(&fields)?);
-    }
-    Ok(output::print_line(format!(
-        "valid {}",
-        format_coverage(&coverage)
-    ))?)
+    let mut fields = json!({ "valid": true, "kind": "archive" });
+    output::merge_fields(&mut fields, describe_coverage(&coverage));
+    output::print_result(
+        format!("valid {}", format_coverage(&coverage)),
+        &fields,
+        json,
+    )
 }
 
 pub fn describe_gaps(gaps: &[Gap]) -> Value {

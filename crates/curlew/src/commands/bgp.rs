@@ -7,9 +7,8 @@ use clap::{ArgGroup, Args, value_parser};
 use curlew_bgp::{GatewayConfig, MAX_GRACE_PERIOD, TABLE_AS};
 use curlew_client::{Client, ClientConfig};
 use curlew_table::Prefix;
-use tokio::signal::unix::{SignalKind, signal};
 
-use super::edge::{check_address, resolve_address};
+use super::values::{check_address, resolve_address};
 use crate::exit::Failure;
 use crate::{GlobalOptions, output};
 
@@ -126,11 +125,10 @@ pub fn run_bgp(arguments: BgpArguments, options: &GlobalOptions) -> anyhow::Resu
     super::block_on(async {
         let client_config = ClientConfig::load(options.get_config_path()?)?;
         let client = Client::from_config_for_writes(&client_config, options.node)?;
-        let mut terminate = signal(SignalKind::terminate())?;
+        let shutdown = curlew_server::listen_for_shutdown()?;
         tokio::select! {
             result = curlew_bgp::run_gateway(config, client, &client_config) => match result? {},
-            result = tokio::signal::ctrl_c() => Ok(result?),
-            _ = terminate.recv() => Ok(()),
+            () = shutdown => Ok(()),
         }
     })
 }

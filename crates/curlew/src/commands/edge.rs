@@ -1,7 +1,6 @@
 //! `curlew edge`.
 
-use std::collections::BTreeMap;
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -12,6 +11,7 @@ use curlew_edge::{Error, KernelConfig, RelayConfig, RemovedCounts};
 use curlew_table::Prefix;
 use serde_json::json;
 
+use super::values::{check_address, collect_labels, parse_label, resolve_address};
 use crate::exit::Failure;
 use crate::{GlobalOptions, output};
 
@@ -82,42 +82,6 @@ pub struct EdgeArguments {
     control_prefixes: Vec<Prefix>,
 }
 
-/// A failure is not a usage error: a service manager must retry until the resolver is up.
-pub fn resolve_address(option: &str, text: &str) -> anyhow::Result<SocketAddr> {
-    let build_message = || format!("cannot resolve {option} {text}");
-    let mut addresses = text.to_socket_addrs().with_context(build_message)?;
-    addresses.next().with_context(build_message)
-}
-
-/// Checks only the syntax.
-pub fn check_address(text: &str) -> Result<String, &'static str> {
-    let is_valid = text.rsplit_once(':').is_some_and(|(host, port)| {
-        !host.is_empty() && !host.contains('/') && port.parse::<u16>().is_ok()
-    });
-    is_valid
-        .then(|| text.to_owned())
-        .ok_or("expected HOST:PORT")
-}
-
-pub(super) fn parse_label(text: &str) -> Result<(String, String), &'static str> {
-    let (key, value) =
-        (text.split_once('=').filter(|(key, _)| !key.is_empty())).ok_or("expected KEY=VALUE")?;
-    Ok((key.into(), value.into()))
-}
-
-pub(super) fn collect_labels(
-    pairs: Vec<(String, String)>,
-) -> anyhow::Result<BTreeMap<String, String>> {
-    let mut labels = BTreeMap::new();
-    for (key, value) in pairs {
-        if labels.insert(key.clone(), value).is_some() {
-            let message = format!("--label has the key {key:?} twice, expected once");
-            return Err(Failure::InvalidInput.with_message(message));
-        }
-    }
-    Ok(labels)
-}
-
 pub fn run_edge(arguments: EdgeArguments, options: &GlobalOptions) -> anyhow::Result<()> {
     if let Some(EdgeCommand::Clean {
         kernel_table,
@@ -168,15 +132,9 @@ fn clean_kernel(config: KernelConfig, json: bool) -> anyhow::Result<()> {
         route_count,
         object_count,
     } = curlew_edge::remove_kernel_routes(config).map_err(classify_error)?;
-    match json {
-        true => output::print_json(
-            &json!({ "route_count": route_count, "object_count": object_count }),
-        )?,
-        false => output::print_line(format!(
-            "deleted {route_count} routes and {object_count} nexthop objects"
-        ))?,
-    }
-    Ok(())
+    let text = format!("deleted {route_count} routes and {object_count} nexthop objects");
+    let fields = json!({ "route_count": route_count, "object_count": object_count });
+    output::print_result(text, &fields, json)
 }
 
 fn classify_error(error: Error) -> anyhow::Error {

@@ -3,6 +3,7 @@
 mod admin;
 mod archive;
 mod bgp;
+mod control_updates;
 mod edge;
 mod manual;
 mod node;
@@ -13,7 +14,9 @@ mod route;
 mod status;
 mod testnet;
 mod trust;
+mod values;
 mod verify;
+mod writes;
 
 use clap::Subcommand;
 

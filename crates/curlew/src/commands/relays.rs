@@ -102,11 +102,12 @@ async fn forget_name(connector: &Connector, name: &str, json: bool) -> anyhow::R
     if node_count == 0 {
         return Err(Failure::NotFound.with_message(format!("no node lists a relay {name:?}")));
     }
-    match json {
-        true => output::print_json(&json!({ "name": name, "node_count": node_count }))?,
-        false => output::print_line(format!("{node_count} nodes have forgotten relay {name}"))?,
-    }
-    Ok(())
+    let text = format!("{node_count} nodes have forgotten relay {name}");
+    output::print_result(
+        text,
+        &json!({ "name": name, "node_count": node_count }),
+        json,
+    )
 }
 
 pub(super) fn warn_of_unreachable_nodes(fleet: &Fleet) {

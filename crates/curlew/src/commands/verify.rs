@@ -11,7 +11,7 @@ use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::json;
 
-use super::origin::describe_control;
+use super::control_updates::describe_control;
 use super::route::{describe_origin, describe_route, format_origin_suffix, format_route};
 use super::trust::TrustArguments;
 use crate::exit::Failure;
@@ -123,24 +123,16 @@ fn verify_receipt(text: &str, cluster: &Cluster, json: bool) -> anyhow::Result<(
 
 fn verify_evidence(text: &str, cluster: &Cluster, json: bool) -> anyhow::Result<()> {
     let evidence = Evidence::from_json(text).map_err(build_failure)?;
-    let epoch = evidence.get_height().epoch;
-    check_epoch(epoch, cluster)?;
-    let cluster = (cluster
-        .iter_epochs()
-        .find(|cluster| cluster.get_epoch() == epoch))
-    .unwrap_or(cluster);
-    let (node, height) = (
-        evidence.verify(cluster).map_err(build_failure)?,
-        evidence.get_height(),
-    );
-    if json {
-        output::print_json(
-            &json!({ "valid": true, "kind": "evidence", "node": node, "height": height }),
-        )?;
-    } else {
-        output::print_line(format!("valid {}", format_evidence(&evidence)))?;
-    }
-    Ok(())
+    let height = evidence.get_height();
+    check_epoch(height.epoch, cluster)?;
+    let node =
+        (evidence.verify(cluster.select_epoch_number(height.epoch))).map_err(build_failure)?;
+    let fields = json!({ "valid": true, "kind": "evidence", "node": node, "height": height });
+    output::print_result(
+        format!("valid {}", format_evidence(&evidence)),
+        &fields,
+        json,
+    )
 }
 
 pub fn format_evidence(evidence: &Evidence) -> String {

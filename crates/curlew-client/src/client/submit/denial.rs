@@ -2,7 +2,7 @@
 
 use curlew_types::{NodeIndex, NodeSet, WireRequest, verify_request};
 
-use crate::client::failure::{FailureKind, FailureTally, NodeFailure};
+use crate::failure::{FailureKind, FailureTally, NodeFailure};
 use crate::{Connector, Error};
 
 /// The failures of one request.
@@ -22,7 +22,7 @@ pub struct Failures {
 impl Failures {
     pub fn new(connector: &Connector) -> Self {
         Self {
-            tally: FailureTally::new(connector),
+            tally: FailureTally::new(connector.get_trusted_count()),
             failure_count: 0,
             denying_nodes: NodeSet::default(),
             reached_nodes: NodeSet::default(),

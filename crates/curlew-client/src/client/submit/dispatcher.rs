@@ -15,7 +15,7 @@ use super::timeouts::{
     HEDGE_TIMEOUT, HISTORY_INTERVAL, PROMISED_LATENCY, SUBMIT_TIMEOUT, SWEEP_INTERVAL,
     compute_size_delay,
 };
-use crate::client::failure::{FailureKind, NodeFailure};
+use crate::failure::{FailureKind, NodeFailure};
 use crate::transfer_monitor::PROGRESS_INTERVAL;
 use crate::{Connector, Error};
 

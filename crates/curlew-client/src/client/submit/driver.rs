@@ -21,9 +21,9 @@ use super::stream_set::StreamIndex;
 use super::timeouts::{ADMISSION_GRACE, HEDGE_TIMEOUT, SUBMIT_TIMEOUT};
 use super::{SubmitCounts, Tag};
 use crate::client::clock::Clock;
-use crate::client::failure::NodeFailure;
 use crate::client::placement::MAX_CONNECTION_COUNT;
 use crate::client::pool::ConnectionPool;
+use crate::failure::NodeFailure;
 use crate::{Connector, Result};
 
 /// Most responses between two runs of the timers, so that a node cannot stop those by flooding.

@@ -17,9 +17,9 @@ use super::stream_set::StreamIndex;
 use super::{Commit, Tag};
 use crate::Connector;
 use crate::client::MAX_INLINE_PROOF_BYTES;
-use crate::client::failure::{FailureKind, NodeFailure};
 use crate::client::pool::{Connection, ConnectionPool, SharedChannel};
 use crate::computation::run_computation;
+use crate::failure::{FailureKind, NodeFailure};
 
 /// Further messages to a node that does not read are dropped, and their requests time out.
 const MAX_UNSENT_MESSAGE_COUNT: usize = 8192;

@@ -17,8 +17,8 @@ use super::timeouts::{
     SWEEP_INTERVAL,
 };
 use crate::Connector;
-use crate::client::failure::{FailureKind, FailureTally, NodeFailure};
 use crate::client::placement::{MAX_CONNECTION_COUNT, estimate_round_trip, take_next_node};
+use crate::failure::{FailureKind, FailureTally, NodeFailure};
 
 /// Stays the same when the stream moves to another node.
 pub type StreamIndex = usize;
@@ -395,7 +395,7 @@ impl StreamSet {
         let (overloads, others): (Vec<_>, Vec<_>) =
             failures.partition(|(_, failure)| failure.kind == FailureKind::Overloaded);
         let is_overloaded = others.is_empty() || (has_quorum && !overloads.is_empty());
-        let mut tally = FailureTally::new(&self.connector);
+        let mut tally = FailureTally::new(self.connector.get_trusted_count());
         for (node, failure) in if is_overloaded { overloads } else { others } {
             tally.add_failure(node, failure);
         }

@@ -17,7 +17,7 @@ use tonic::{Code, Status};
 use super::dispatcher::{Command, Dispatcher};
 use super::stream_set::StreamIndex;
 use super::{SUBMIT_TIMEOUT, Tag};
-use crate::client::failure::{FailureKind, NodeFailure};
+use crate::failure::{FailureKind, NodeFailure};
 use crate::{Connector, Error};
 
 /// From the client in region 0. Node `i` is in region `i % 8`.

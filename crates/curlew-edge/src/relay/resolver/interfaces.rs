@@ -10,7 +10,7 @@ use netlink_packet_route::address::AddressAttribute;
 use netlink_packet_route::link::{LinkFlags, LinkHeader};
 use netlink_packet_route::{AddressFamily, RouteNetlinkMessage};
 
-use super::{Host, Resolution};
+use super::Resolution;
 use crate::relay::netlink::neighbor::{Neighbor, NeighborState, dump_neighbors};
 use crate::relay::netlink::nexthop::{Nexthop, dump_nexthops};
 use crate::relay::netlink::route::{Action, ForwardingPath};
@@ -76,8 +76,12 @@ pub struct Interfaces {
 }
 
 impl Interfaces {
-    /// `own_protocol` is `None` without a kernel table, when only links and subnets matter.
-    pub fn load(host: &Host, own_protocol: Option<u8>) -> io::Result<Self> {
+    /// `actions` are those of the host's routes. `own_protocol` is `None` without a kernel table, when only links and subnets matter.
+    pub fn load<'a>(
+        previous: &Self,
+        actions: impl Iterator<Item = &'a Action>,
+        own_protocol: Option<u8>,
+    ) -> io::Result<Self> {
         // The addresses come first, so that a link that fails in between does not seem to work without them.
         let request = RouteNetlinkMessage::GetAddress(Default::default());
         let addresses = dump_objects(request, parse_address)?;
@@ -94,14 +98,14 @@ impl Interfaces {
                 interfaces.tunnel_names.insert(index, name);
             }
         }
-        interfaces.add_addresses(&addresses, &host.interfaces);
+        interfaces.add_addresses(&addresses, previous);
         if let Some(own_protocol) = own_protocol {
             for (id, protocol, object) in dump_nexthops()? {
                 if protocol != own_protocol {
                     interfaces.objects.insert(id, object);
                 }
             }
-            interfaces.load_neighbors(host)?;
+            interfaces.load_neighbors(previous, actions)?;
         }
         Ok(interfaces)
     }
@@ -138,15 +142,19 @@ impl Interfaces {
         self.subnets = subnets;
     }
 
-    fn load_neighbors(&mut self, host: &Host) -> io::Result<()> {
+    fn load_neighbors<'a>(
+        &mut self,
+        previous: &Self,
+        actions: impl Iterator<Item = &'a Action>,
+    ) -> io::Result<()> {
         let neighbors = (dump_neighbors(AddressFamily::Inet6)?.into_iter())
             .filter(|entry| entry.state == NeighborState::Valid && is_link_local(entry.neighbor.0))
             .map(|entry| entry.neighbor);
-        let gateways = host.iter_actions().filter_map(get_link_local_gateway);
+        let gateways = actions.filter_map(get_link_local_gateway);
         for (address, index) in gateways.chain(neighbors) {
             self.neighbors.entry(address).or_default().insert(index);
         }
-        for (address, indexes) in &host.interfaces.neighbors {
+        for (address, indexes) in &previous.neighbors {
             if self.neighbors.len() < MAX_NEIGHBOR_COUNT
                 && indexes.iter().all(|index| self.links.contains_key(index))
             {

@@ -257,7 +257,11 @@ impl HostMonitor {
 
     fn load_interfaces(&mut self) -> io::Result<()> {
         let own_protocol = self.writer.as_ref().map(|writer| writer.config.protocol);
-        let interfaces = Arc::new(Interfaces::load(&self.host, own_protocol)?);
+        let interfaces = Arc::new(Interfaces::load(
+            &self.host.interfaces,
+            self.host.iter_actions(),
+            own_protocol,
+        )?);
         let previous = std::mem::replace(&mut self.host.interfaces, interfaces);
         self.publish_host();
         if self.host.has_lost_routes(&previous) {

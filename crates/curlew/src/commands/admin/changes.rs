@@ -4,7 +4,6 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::Context;
 use clap::{Args, Subcommand};
 use curlew_admin::{
     ChangeRequest, Collection, NodeSection, OperatorSection, OriginSection, PlanOptions,
@@ -20,6 +19,7 @@ use super::Report;
 use super::check::describe_cluster;
 use super::epoch::SignerArguments;
 use crate::commands::block_on;
+use crate::commands::values::parse_label;
 use crate::{GlobalOptions, output};
 
 /// Time for clients to learn an epoch, and for their submissions of the previous one to end.
@@ -215,11 +215,6 @@ pub struct Limit {
 fn parse_lengths(text: &str) -> anyhow::Result<PrefixLengths> {
     let lengths: Vec<u8> = text.split(',').map(str::parse).collect::<Result<_, _>>()?;
     lengths.try_into().map_err(anyhow::Error::msg)
-}
-
-fn parse_label(text: &str) -> anyhow::Result<(String, String)> {
-    let (key, value) = text.split_once('=').context("expected KEY=VALUE")?;
-    Ok((key.into(), value.into()))
 }
 
 impl ChangeCommand {

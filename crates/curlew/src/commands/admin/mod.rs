@@ -66,12 +66,7 @@ pub fn run_admin(command: AdminCommand, options: &GlobalOptions) -> anyhow::Resu
         Ok(error) => super::node::convert_error(error),
         Err(error) => error,
     })?;
-    if options.json {
-        output::print_json(&report.fields)?;
-    } else {
-        output::print_line(report.text)?;
-    }
-    Ok(())
+    output::print_result(report.text, &report.fields, options.json)
 }
 
 /// A key or a signed cluster file cannot be recreated, so no subcommand overwrites one.

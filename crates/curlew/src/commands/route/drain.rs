@@ -10,8 +10,7 @@ use curlew_table::{
 use serde_json::json;
 
 use super::has_next_hop;
-use super::origins::rewrite_origins;
-use super::rewrite::Rewrite;
+use super::rewrite::{Rewrite, rewrite_origins};
 use crate::GlobalOptions;
 use crate::exit::Failure;
 

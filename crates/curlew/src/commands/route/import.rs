@@ -12,10 +12,10 @@ use tokio::time::Instant;
 
 use super::bulk::submit_changes;
 use super::late_writes::{REQUEST_DRAIN_DELAY, list_late_prefixes, refresh_view_at};
-use super::origins::resolve_origin;
 use super::plan::{Difference, FileArguments, Plan};
 use super::prefetch::TablePrefetch;
-use super::{ReadArguments, describe_origin, format_prefixes, open_named_writer};
+use super::{ReadArguments, describe_origin, format_prefixes};
+use crate::commands::writes::{open_named_writer, resolve_origin};
 use crate::exit::Failure;
 use crate::{GlobalOptions, output};
 

@@ -1,6 +1,7 @@
 //! `curlew route`: changes and reads routes.
 
 mod bulk;
+mod clear;
 mod drain;
 mod export;
 mod history;
@@ -26,9 +27,9 @@ use curlew_table::{Entry, NextHop, Prefix, Route};
 use curlew_types::{Cluster, Selected};
 use serde_json::{Value, json};
 
+pub use self::clear::clear_origin;
 pub use self::drain::check_replacement;
-pub use self::origins::{clear_origin, describe_origin, format_origin_suffix, open_named_writer};
-pub use self::write::{check_receipt_path, save_receipt};
+pub use self::origins::{describe_origin, format_origin_suffix};
 use super::block_on;
 use crate::GlobalOptions;
 use crate::exit::Failure;

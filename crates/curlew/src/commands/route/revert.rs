@@ -13,12 +13,11 @@ use curlew_types::OperatorId;
 use serde_json::json;
 
 use super::late_writes::list_late_prefixes;
-use super::origins::rewrite_origins;
 use super::revert_period::RevertPeriod;
-use super::rewrite::Rewrite;
+use super::rewrite::{Rewrite, rewrite_origins};
 use super::{describe_route, format_prefixes};
 use crate::commands::archive::describe_gaps;
-use crate::commands::origin::restore_drain;
+use crate::commands::control_updates::restore_drain;
 use crate::exit::Failure;
 use crate::{GlobalOptions, output};
 

@@ -16,7 +16,8 @@ use tokio::time::Instant;
 use super::bulk::submit_changes;
 use super::late_writes::{REQUEST_DRAIN_DELAY, refresh_view_at};
 use super::plan::{Plan, Refusal, Row};
-use super::{describe_origin, format_prefixes, has_next_hop, open_named_writer};
+use super::{describe_origin, format_prefixes, has_next_hop};
+use crate::commands::writes::open_named_writer;
 use crate::exit::Failure;
 use crate::{GlobalOptions, output};
 
@@ -425,4 +426,45 @@ fn is_undone_by_gateway(change: &PlannedChange, origin_id: OriginId) -> bool {
         && (change.route.is_none()
             || change.version_tag.is_some()
             || origin_id != DEFAULT_ORIGIN_ID)
+}
+
+/// Runs `run` for each of `origin_ids`, or for the origin of `first` if there are none. A failure in one
+/// origin does not stop the others, and the first is returned.
+pub async fn rewrite_origins(
+    first: Rewrite,
+    mut origin_ids: BTreeSet<OriginId>,
+    is_dry_run: bool,
+    options: &GlobalOptions,
+    run: impl AsyncFn(Rewrite) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let (cluster, first_id) = (
+        first.get_cluster().clone(),
+        first.get_table().get_origin_id(),
+    );
+    let is_named = origin_ids.iter().any(|id| *id != first_id) && !options.json;
+    let print_name = |origin_id| match is_named {
+        true => output::print_line(format!("origin {}:", cluster.format_origin(origin_id))),
+        false => Ok(()),
+    };
+    let mut result = Ok(());
+    if origin_ids.is_empty() || origin_ids.remove(&first_id) {
+        print_name(first_id)?;
+        result = run(first).await;
+    } else {
+        drop(first);
+    }
+    for origin_id in origin_ids {
+        print_name(origin_id)?;
+        let name = cluster.format_origin(origin_id);
+        let next =
+            async { run(Rewrite::read_table(Some(&name), options, is_dry_run).await?).await };
+        match (next.await, &result) {
+            (Err(error), Err(_)) => {
+                output::print_notice(format!("error: origin {name}: {error:#}"))
+            }
+            (Err(error), Ok(())) => result = Err(error.context(format!("origin {name}"))),
+            (Ok(()), _) => {}
+        }
+    }
+    result
 }

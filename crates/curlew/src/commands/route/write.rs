@@ -2,17 +2,14 @@
 
 use std::path::Path;
 
-use anyhow::Context;
 use curlew_client::{Error, PlannedChange, VersionTag};
-use curlew_storage::files;
 use curlew_table::{Prefix, Route};
-use curlew_types::{Outcome, Receipt};
+use curlew_types::Outcome;
 use serde_json::json;
 use tokio::time::Instant;
 
-use super::{
-    describe_origin, describe_route, format_origin_suffix, format_route, open_named_writer,
-};
+use super::{describe_origin, describe_route, format_origin_suffix, format_route};
+use crate::commands::writes::{check_receipt_path, open_named_writer, save_receipt};
 use crate::exit::Failure;
 use crate::{GlobalOptions, output};
 
@@ -67,27 +64,4 @@ pub async fn write_route(
             "superseded: the table holds a higher-ranked entry for prefix {prefix}"
         ))),
     }
-}
-
-pub fn check_receipt_path(path: &Path) -> Result<(), files::InvalidFile> {
-    files::check_output_path("--receipt", path, |text| Receipt::from_json(text).is_ok())
-}
-
-pub fn save_receipt(
-    receipt: Option<&Receipt>,
-    outcome: Outcome,
-    path: &Path,
-) -> anyhow::Result<()> {
-    write_receipt(receipt, path).with_context(|| {
-        format!("the update is certified as {outcome}, but its receipt is not saved")
-    })
-}
-
-fn write_receipt(receipt: Option<&Receipt>, path: &Path) -> anyhow::Result<()> {
-    let receipt = receipt.context(
-        "a fresh read proves the result: the table is full and lacks the prefix, or the \
-         request expired or lost its authorization after it was decided",
-    )?;
-    check_receipt_path(path)?;
-    Ok(files::write_atomically(path, receipt.to_json()?)?)
 }

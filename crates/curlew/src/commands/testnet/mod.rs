@@ -11,7 +11,7 @@ use serde_json::json;
 
 use crate::GlobalOptions;
 use crate::exit::Failure;
-use crate::output::{print_json, print_line};
+use crate::output::print_result;
 
 #[derive(Args)]
 pub struct TestnetArguments {
@@ -126,7 +126,7 @@ fn run_subcommand(arguments: TestnetArguments, json: bool) -> Result<()> {
             } else {
                 "Testnet was not running."
             };
-            print_result(json, &json!({ "was_running": was_running }), text)
+            print_result(text, &json!({ "was_running": was_running }), json)
         }
         TestnetCommand::Status => print_status(&Testnet::open(&directory)?, json, true),
         TestnetCommand::Fault(command) => {
@@ -206,14 +206,6 @@ fn build_fault(command: FaultCommand, topology: &Topology) -> Result<Fault, Erro
     })
 }
 
-fn print_result(json: bool, value: &serde_json::Value, text: &str) -> Result<()> {
-    Ok(if json {
-        print_json(value)
-    } else {
-        print_line(text)
-    }?)
-}
-
 /// Prints the faults in effect, and with `is_detailed` also every node and the proxy's counters.
 fn print_status(testnet: &Testnet, json: bool, is_detailed: bool) -> Result<()> {
     let status = testnet.get_status()?;
@@ -269,5 +261,5 @@ fn print_status(testnet: &Testnet, json: bool, is_detailed: bool) -> Result<()> 
                 .map(|(name, count)| format!("  {name:<26} {count}")),
         );
     }
-    print_result(json, &value, &lines.join("\n"))
+    print_result(lines.join("\n"), &value, json)
 }

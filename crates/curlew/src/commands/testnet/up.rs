@@ -11,7 +11,6 @@ use curlew_table::Prefix;
 use curlew_testnet::{Error, StartOptions, Testnet, TestnetSpec, Topology};
 use curlew_types::CLUSTER_FORMAT_VERSION;
 use serde_json::json;
-use tokio::signal::unix::{SignalKind, signal};
 
 use super::print_result;
 use crate::commands::block_on;
@@ -129,8 +128,7 @@ async fn run_supervisor(testnet: Testnet, arguments: &UpArguments, json: bool) -
         host: arguments.host,
         ..StartOptions::new(std::env::current_exe()?)
     })?;
-    let mut interrupt = signal(SignalKind::interrupt())?;
-    let mut terminate = signal(SignalKind::terminate())?;
+    let shutdown = curlew_server::listen_for_shutdown()?;
     let supervision = async {
         tokio::task::spawn_blocking(move || {
             testnet.wait_until_ready(ready_timeout)?;
@@ -144,8 +142,7 @@ async fn run_supervisor(testnet: Testnet, arguments: &UpArguments, json: bool) -
     };
     tokio::select! {
         result = supervision => result,
-        _ = interrupt.recv() => Ok(()),
-        _ = terminate.recv() => Ok(()),
+        () = shutdown => Ok(()),
     }
 }
 
@@ -216,5 +213,5 @@ fn print_ready(testnet: &Testnet, json: bool) -> Result<()> {
         "base_port": testnet.get_spec().base_port,
         "status_page": status_page,
     });
-    print_result(json, &value, &text)
+    print_result(text, &value, json)
 }

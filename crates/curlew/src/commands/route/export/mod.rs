@@ -13,8 +13,9 @@ use curlew_types::{Cluster, OperatorId, SelectedTable};
 use serde_json::json;
 
 use self::text_output::TextOutput;
-use super::origins::{LabelArguments, resolve_origin};
+use super::origins::LabelArguments;
 use super::{ReadArguments, describe_entry, describe_origin, has_next_hop};
+use crate::commands::writes::resolve_origin;
 use crate::exit::Failure;
 use crate::{GlobalOptions, output};
 

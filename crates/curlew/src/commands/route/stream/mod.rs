@@ -17,8 +17,8 @@ use self::arrivals::DatedInput;
 pub use self::arrivals::block_resume_signal;
 use self::output::ResultOutput;
 use self::results::ResultQueue;
-use super::open_named_writer;
 use crate::GlobalOptions;
+use crate::commands::writes::open_named_writer;
 
 /// Most parsed lines that wait for a request.
 const MAX_QUEUED_LINE_COUNT: usize = 16_384;

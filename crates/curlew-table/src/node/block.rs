@@ -3,7 +3,7 @@
 
 use std::ptr::NonNull;
 
-use crate::node::Branch;
+use super::Branch;
 use crate::pool::{Address, LocalPool};
 use crate::prefetch::prefetch_bytes;
 

@@ -17,7 +17,7 @@ pub enum ControlUpdate {
 }
 
 impl ControlUpdate {
-    pub(super) fn check_format(self) -> Result<()> {
+    pub(crate) fn check_format(self) -> Result<()> {
         match self {
             Self::Drain {
                 target,
@@ -31,7 +31,7 @@ impl ControlUpdate {
         }
     }
 
-    pub(super) fn to_record(self, epoch: u64, operator_id: OperatorId) -> Record {
+    pub(crate) fn to_record(self, epoch: u64, operator_id: OperatorId) -> Record {
         match self {
             Self::Renewal {
                 origin_id,

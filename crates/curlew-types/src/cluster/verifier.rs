@@ -1,18 +1,20 @@
+//! Verifies signatures with the keys of one cluster file.
+
 use std::sync::Arc;
 
 use blst::MultiPoint;
 use blst::min_sig::{self, AggregatePublicKey};
 use foldhash::HashMap;
 
-use super::counts::count_ed25519_verifications;
-use super::operator_batch::verify_items;
-use super::operator_key::{Item, OperatorPublicKey};
-use super::signature_cache::{CacheKey, SignatureCache};
-use super::{
+use super::build_field_error;
+use crate::crypto::counts::count_ed25519_verifications;
+use crate::crypto::operator_batch::verify_items;
+use crate::crypto::operator_key::{Item, OperatorPublicKey};
+use crate::crypto::signature_cache::{CacheKey, SignatureCache};
+use crate::crypto::{
     BlsPublicKey, BlsSignature, Domain, OperatorSignature, PublicKey, Signature, Verifier, bls,
     ed25519, threshold,
 };
-use crate::cluster::build_field_error;
 use crate::{
     ClusterFile, NodeIndex, NodeSet, OperatorId, Result, compute_max_faulty_count, compute_quorum,
 };

@@ -3,10 +3,12 @@
 //! A set of at most [`MAX_LEAF_RECORD_COUNT`] records is a leaf. A larger set is a branch on the
 //! first digit in which its keys differ. The shape therefore depends on the keys alone.
 
+pub(crate) mod block;
+
 use std::ops::{AddAssign, SubAssign};
 
+use self::block::Block;
 use crate::Hash;
-use crate::block::Block;
 use crate::encoding::{EncodedRecord, EncodedRecords};
 use crate::key::{
     DIGIT_BITS, FAN_OUT, Key, KeyRange, MAX_KEY_BYTES, count_common_digits, get_digit,

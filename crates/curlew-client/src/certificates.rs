@@ -7,9 +7,9 @@ use curlew_types::{Certificate, Cluster, Header, WireCertificate, verify_certifi
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
-use super::failure::{FailureKind, NodeFailure};
 use crate::computation::run_computation;
 use crate::configuration_history::get_oldest_file;
+use crate::failure::{FailureKind, NodeFailure};
 
 /// Most headers that the cache holds: about 5 s of views at a 20 ms tick.
 const MAX_CACHED_HEADER_COUNT: usize = 256;

@@ -7,7 +7,7 @@ use std::fmt::Display;
 use curlew_types::NodeIndex;
 use tonic::{Code, Status};
 
-use crate::{Connector, Error};
+use crate::Error;
 
 /// Most characters of a node's message that an error repeats.
 const MAX_MESSAGE_LENGTH: usize = 300;
@@ -74,16 +74,12 @@ impl From<Status> for NodeFailure {
 /// Each node's last failure for one request.
 pub struct FailureTally {
     failures: BTreeMap<NodeIndex, NodeFailure>,
-    /// So many nodes include an honest one: f + 1, or 1 if the user pinned a node.
+    /// So many nodes include an honest one.
     trusted_count: usize,
 }
 
 impl FailureTally {
-    pub fn new(connector: &Connector) -> Self {
-        let trusted_count = connector
-            .get_nodes()
-            .len()
-            .min(connector.get_cluster().get_max_faulty_count() + 1);
+    pub fn new(trusted_count: usize) -> Self {
         Self {
             failures: BTreeMap::new(),
             trusted_count,

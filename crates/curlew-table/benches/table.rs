@@ -376,25 +376,37 @@ fn measure_snapshot(workload: &mut Workload, table: &Table) {
     }
 }
 
+/// Withdraws a share of the prefixes, at random or in one range, and collects their tombstones.
 fn measure_tombstone_removal(workload: &mut Workload, table: &mut Table) {
-    for _ in 0..workload.prefixes.len() / TICK_UPDATE_COUNT / 2 {
-        let mut batch = workload.build_batch(TICK_UPDATE_COUNT, false);
-        for record in &mut batch {
+    for (percentage, is_range) in [(1, false), (10, false), (50, true), (80, false)] {
+        let mut records = Vec::from_iter(table.iter());
+        if !is_range {
+            records.shuffle(&mut workload.rng);
+        }
+        records.truncate(records.len() * percentage / 100);
+        records.shuffle(&mut workload.rng);
+        for record in &mut records {
             if let Record::Route(_, entry) = record {
-                entry.route = None;
+                (entry.route, entry.version) = (None, entry.version + 1);
             }
         }
-        *table = table.join_records(batch);
+        for batch in records.chunks(TICK_UPDATE_COUNT) {
+            *table = table.join_records(batch.iter().cloned());
+        }
+        curlew_table::release_unused_memory();
+        let (initial_count, initial_bytes) = (table.get_entry_count(), get_resident_bytes());
+        let (collected, removal_us) = measure_cpu(|| table.remove_tombstones(2));
+        let extra_bytes = get_resident_bytes() - initial_bytes;
+        *table = collected;
+        curlew_table::release_unused_memory();
+        println!(
+            "removal of {} of {initial_count} entries: {:.0} ms, {:.1} MB more, then {:.1} MB less",
+            initial_count - table.get_entry_count(),
+            removal_us / 1e3,
+            extra_bytes / 1e6,
+            (initial_bytes - get_resident_bytes()) / 1e6,
+        );
     }
-    let (initial_count, initial_bytes) = (table.get_entry_count(), get_resident_bytes());
-    let ((), removal_us) = measure_cpu(|| *table = table.remove_tombstones(2));
-    curlew_table::release_unused_memory();
-    println!(
-        "removal of {} tombstones: {:.0} ms, {:.1} MB released",
-        initial_count - table.get_entry_count(),
-        removal_us / 1e3,
-        (initial_bytes - get_resident_bytes()) / 1e6,
-    );
 }
 
 fn measure_transfer(name: &str, mut reader: Table, server: &Table) {

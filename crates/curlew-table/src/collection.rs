@@ -4,8 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::encoding::EncodedRecord;
 use crate::key::{LEASE_KIND, ORIGIN_DRAIN_KIND};
-use crate::pool::LocalPool;
-use crate::{Delta, KeyRange, OriginId, Table};
+use crate::removal::remove_records;
+use crate::{Delta, OriginId, Table};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Collection {
@@ -86,24 +86,24 @@ impl PreparedCollection {
 }
 
 impl Table {
-    /// Omits the tombstones of epochs below `minimum_epoch` (`docs/protocol.md` section 10). If there
-    /// are any, the result is a compact copy, so that dropping this table empties its slabs.
+    /// Omits the tombstones of epochs below `minimum_epoch` (`docs/protocol.md` section 10), in time
+    /// proportional to the number of all tombstones.
     #[must_use]
     pub fn remove_tombstones(&self, minimum_epoch: u64) -> Table {
         self.collect_records(&Collection::from_epoch(minimum_epoch))
     }
 
-    /// Like [`Self::remove_tombstones`], and also removes the records of removed origins.
+    /// Like [`Self::remove_tombstones`], and also removes the records of removed origins, for which it reads all.
     pub fn collect_records(&self, collection: &Collection) -> Table {
-        let iter_records = || self.get_root_node().iter_records(KeyRange::FULL);
-        let is_kept = |record: &EncodedRecord| !collection.removes_record(*record);
-        if self.get_route_count() == self.get_entry_count() && !self.has_origin_records()
-            || iter_records().all(|record| is_kept(&record))
-        {
-            return self.clone();
+        let keeps_routes = collection.removed_origin_ids.is_empty();
+        let version = self.version.as_ref().and_then(|version| {
+            remove_records(version, keeps_routes, |record| {
+                collection.removes_record(record)
+            })
+        });
+        Table {
+            version: version.or_else(|| self.version.clone()),
         }
-        let records = iter_records().filter(is_kept);
-        Table::default().join_with_pool(records, LocalPool::new_compacting)
     }
 }
 

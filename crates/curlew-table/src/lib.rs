@@ -25,6 +25,7 @@ mod prefetch;
 mod prefix;
 mod proof;
 mod record;
+mod removal;
 mod route;
 mod streamed_root;
 mod sync;

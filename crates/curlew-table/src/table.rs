@@ -8,7 +8,6 @@ use crate::encoding::EncodedRecord;
 use crate::join::{MAX_PASS_RECORD_COUNT, join_records};
 use crate::key::{DIGIT_BITS, IPV4_KIND, IPV6_KIND, Key, is_entry_kind};
 use crate::node::Node;
-use crate::pool::LocalPool;
 use crate::prefix::{build_mask, get_address_bits};
 use crate::version::Version;
 use crate::{
@@ -214,15 +213,7 @@ impl Table {
         &self,
         records: impl Iterator<Item = EncodedRecord<'a>>,
     ) -> Table {
-        self.join_with_pool(records, LocalPool::new)
-    }
-
-    pub(crate) fn join_with_pool<'a>(
-        &self,
-        records: impl Iterator<Item = EncodedRecord<'a>>,
-        create_pool: fn() -> LocalPool,
-    ) -> Table {
-        let version = join_records(self.version.as_ref(), records, create_pool);
+        let version = join_records(self.version.as_ref(), records);
         Table {
             version: version.or_else(|| self.version.clone()),
         }

@@ -264,7 +264,11 @@ mod tests {
                 let record_count = *[1, 1, 5, 5, 40, 500, 6000].choose(rng).unwrap();
                 tables.push(match rng.random_range(0..8) {
                     0 => parent.remove_tombstones(rng.random_range(0..4)),
-                    1 => parent.join(tables.choose(rng).unwrap_or(&parent)),
+                    // Few enough tombstones for a removal that shares nodes.
+                    1 => (parent.remove_tombstones(u64::MAX))
+                        .join_records((0..5).map(|_| build_record(rng)))
+                        .remove_tombstones(u64::MAX),
+                    2 => parent.join(tables.choose(rng).unwrap_or(&parent)),
                     _ => parent.join_records((0..record_count).map(|_| build_record(rng))),
                 });
                 drop(parent);

@@ -29,21 +29,20 @@ static MAX_THREAD_COUNT: LazyLock<usize> =
     LazyLock::new(|| thread::available_parallelism().map_or(1, |count| count.get().min(2)));
 
 /// Joins `records`, which have strictly increasing keys, into `version`. Returns `None` if that dominates
-/// them. Each thread allocates its nodes from a result of `create_pool`.
+/// them.
 pub(crate) fn join_records<'a>(
     version: Option<&Arc<Version>>,
     records: impl Iterator<Item = EncodedRecord<'a>>,
-    create_pool: fn() -> LocalPool,
 ) -> Option<Arc<Version>> {
     let mut records = records.map(KeyedRecord::new).peekable();
-    let mut edit = Edit::new(version, create_pool());
+    let mut edit = Edit::new(version, LocalPool::new());
     let mut root = None;
     while records.peek().is_some() {
         let records = records.by_ref().take(MAX_PASS_RECORD_COUNT).collect();
         let old_root = root
             .as_ref()
             .unwrap_or(version.map_or(&Node::EMPTY, |version| version.get_root()));
-        root = join_pass(old_root, records, &mut edit, create_pool).or(root);
+        root = join_pass(old_root, records, &mut edit).or(root);
     }
     // SAFETY: a node is the subject of one task of a pass, which replaces it exactly if its
     // result lacks it. Every changed result becomes a child of its parent task's result.
@@ -51,12 +50,7 @@ pub(crate) fn join_records<'a>(
 }
 
 /// Returns `None` if `root` dominates `records`.
-fn join_pass<'a>(
-    root: &'a Node,
-    records: Vec<KeyedRecord<'a>>,
-    edit: &mut Edit,
-    create_pool: fn() -> LocalPool,
-) -> Option<Node> {
+fn join_pass<'a>(root: &'a Node, records: Vec<KeyedRecord<'a>>, edit: &mut Edit) -> Option<Node> {
     let thread_count = (records.len() / MIN_THREAD_RECORD_COUNT).min(*MAX_THREAD_COUNT);
     let mut top = GroupJoin::new(edit);
     top.add_subtree(root, &records);
@@ -77,7 +71,7 @@ fn join_pass<'a>(
     };
     thread::scope(|scope| {
         let start_worker = |_| {
-            let mut edit = top.edit.split_edit(create_pool());
+            let mut edit = top.edit.split_edit(LocalPool::new());
             let run_worker = move || {
                 join_groups(&mut edit);
                 edit

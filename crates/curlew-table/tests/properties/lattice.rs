@@ -1,6 +1,6 @@
 use std::net::{IpAddr, Ipv6Addr};
 
-use curlew_table::{Delta, LookupIndex, Prefix, Record, Route, Table};
+use curlew_table::{Delta, Entry, LookupIndex, Prefix, Record, Route, Table};
 use proptest::{collection::vec, prelude::*};
 
 use crate::model::*;
@@ -126,15 +126,29 @@ proptest! {
         mut records in build_records_strategy(),
         route_interval in 1..40usize,
         minimum_epoch in prop_oneof![0..4u64, Just(u64::MAX)],
+        is_small_share: bool,
     ) {
         for (index, record) in records.iter_mut().enumerate() {
             if let Record::Route(_, entry) = record && index % route_interval != 0 {
                 entry.route = None;
             }
         }
+        // So many other routes that only the paths to the tombstones are copied.
+        let route = Route::new(&[[192, 0, 2, 1].into()], 0).ok();
+        for index in 0..32 * records.len() as u32 * u32::from(is_small_share) {
+            let address = IpAddr::from(index.wrapping_mul(0x9e37_79b9).to_be_bytes());
+            let entry = Entry { epoch: 1, version: 1, operator_id: 0, route: route.clone() };
+            records.push(Record::Route(address.into(), entry));
+        }
         let mut expected = Model::new(&records).to_records();
         expected.retain(|record| is_kept(record, minimum_epoch));
-        prop_assert_eq!(build_table(&records).remove_tombstones(minimum_epoch), build_table(&expected));
+        let [table, rebuilt] = [build_table(&records).remove_tombstones(minimum_epoch), build_table(&expected)];
+        prop_assert_eq!(&table, &rebuilt);
+        // The root covers neither the counts nor the children's pointers.
+        prop_assert_eq!(&Vec::from_iter(table.iter()), &expected);
+        let get_counts = |table: &Table| (table.get_route_count(), table.get_entry_count());
+        prop_assert_eq!(get_counts(&table), get_counts(&rebuilt));
+        prop_assert_eq!(table.join_records(records.clone()), build_table(&records));
         let delta = Delta::from_iter(records).remove_tombstones(minimum_epoch);
         prop_assert_eq!(delta, Delta::from_iter(expected));
     }

@@ -122,9 +122,11 @@ fn check_recordings_of_several_hosts() {
     for (testnet, _) in &hosts {
         testnet.wait_until_ready(Duration::from_secs(120)).unwrap();
     }
+    let restart_end_s = get_trace_time_s();
+    run_step("save-table . --recording restarted").unwrap();
     let faults = json!([
         {"at_s": kill_start_s, "applied_s": kill_end_s, "action": "kill", "nodes": ["all"]},
-        {"at_s": restart_start_s, "applied_s": get_trace_time_s(), "action": "restart", "nodes": ["all"]},
+        {"at_s": restart_start_s, "applied_s": restart_end_s, "action": "restart", "nodes": ["all"]},
     ]);
     fs::write(directory.join("faults.json"), faults.to_string()).unwrap();
     assert_eq!(players.map(wait_for_exit), [Ok(()), Ok(())]);
@@ -133,7 +135,7 @@ fn check_recordings_of_several_hosts() {
 
     let merge_recordings = |names: &str| {
         run_step(&format!(
-            "merge {names} --faults faults.json --report report.json"
+            "merge {names} --earlier-table restarted --faults faults.json --report report.json"
         ))
     };
     merge_recordings("observe-2 west final observe-0 load east observe-1 observe-3").unwrap();
@@ -154,6 +156,7 @@ fn check_recordings_of_several_hosts() {
         "committed_count",
         "unavailable_count",
         "checked_read_count",
+        "checked_earlier_update_count",
         "checked_isolated_reply_count",
         "node_cpu_cores",
         "mean_node_rss_mib",

@@ -15,7 +15,7 @@ use curlew_table::{Entry, Hash, Height, Prefix};
 use foldhash::{HashMap, HashMapExt, HashSet, HashSetExt};
 use serde::Serialize;
 
-/// Violations past this count are counted without a description.
+/// The violations of a promise past this count are counted without a description.
 const MAX_DESCRIBED_VIOLATION_COUNT: usize = 50;
 /// A read extends one of this many latest ranges of its prefix, or starts a new range.
 const SEARCHED_RANGE_COUNT: usize = 16;
@@ -45,6 +45,8 @@ pub struct Verdict {
     pub checked_view_count: usize,
     pub checked_read_count: usize,
     pub checked_final_entry_count: usize,
+    /// Updates whose receipts are at or below an earlier table.
+    pub checked_earlier_update_count: usize,
     /// Replies on a side without a quorum. If this is 0, the run did not test P4.
     pub checked_isolated_reply_count: usize,
     /// Requests with a wrong operator signature that ended in `unauthorized`.
@@ -54,7 +56,8 @@ pub struct Verdict {
 impl Verdict {
     fn add_violation(&mut self, promise: Promise, description: String) {
         self.violation_count += 1;
-        if self.violations.len() < MAX_DESCRIBED_VIOLATION_COUNT {
+        let described = self.violations.iter().filter(|it| it.promise == promise);
+        if described.count() < MAX_DESCRIBED_VIOLATION_COUNT {
             self.violations.push(Violation {
                 promise,
                 description,
@@ -143,7 +146,16 @@ pub struct Collection {
     pub minimum_request_epoch: u64,
 }
 
+/// A table from during the trace. It shows a lost update that a later write would hide in the final table.
+struct EarlierTable {
+    height: Height,
+    entries: HashMap<Prefix, Entry>,
+    /// The highest rank with a receipt at or below `height`.
+    saved_ranks: HashMap<Prefix, Rank>,
+}
+
 pub struct History {
+    earlier_tables: Vec<EarlierTable>,
     collection: Option<Collection>,
     /// The ranks of the signed withdrawals.
     withdrawals: HashMap<Prefix, Vec<Rank>>,
@@ -176,6 +188,7 @@ fn get_rank(entry: &Entry) -> Rank {
 impl History {
     pub fn new(watched: WatchedPrefixes) -> Self {
         Self {
+            earlier_tables: Vec::new(),
             collection: None,
             withdrawals: HashMap::new(),
             watched,
@@ -198,6 +211,11 @@ impl History {
                 .insert(compute_update_fingerprint(&prefix, &entry));
             return;
         };
+        for table in (self.earlier_tables.iter_mut()).filter(|table| table.height >= height) {
+            self.verdict.checked_earlier_update_count += 1;
+            let saved_rank = table.saved_ranks.entry(prefix).or_default();
+            *saved_rank = get_rank(&entry).max(*saved_rank);
+        }
         if self.watched.contains(&prefix) {
             self.watched_histories
                 .entry(prefix)
@@ -218,6 +236,15 @@ impl History {
             ),
             std::cmp::Ordering::Greater => {}
         }
+    }
+
+    /// Records the whole table at `height`. Only updates that are recorded later are checked against it.
+    pub fn record_earlier_table(&mut self, height: Height, entries: Vec<(Prefix, Entry)>) {
+        self.earlier_tables.push(EarlierTable {
+            height,
+            entries: entries.into_iter().collect(),
+            saved_ranks: HashMap::new(),
+        });
     }
 
     pub fn record_collection(&mut self, collection: Collection) {
@@ -309,6 +336,13 @@ impl History {
             );
             self.check_reads(prefix, history);
         }
+        for table in std::mem::take(&mut self.earlier_tables) {
+            self.check_earlier_table(&table);
+            for (prefix, entry) in table.entries {
+                let rank = read_ranks.entry(prefix).or_default();
+                *rank = get_rank(&entry).max(*rank);
+            }
+        }
         // The prefixes of `read_ranks` that have a lower entry.
         let mut present = HashSet::new();
         for (prefix, entry) in final_entries {
@@ -362,6 +396,20 @@ impl History {
         Verdict {
             checked_view_count: self.roots.len(),
             ..std::mem::take(&mut self.verdict)
+        }
+    }
+
+    fn check_earlier_table(&mut self, table: &EarlierTable) {
+        for (prefix, saved_rank) in &table.saved_ranks {
+            let (height, entry) = (table.height, table.entries.get(prefix));
+            if self.find_rank(prefix, height, entry) < Some(*saved_rank) {
+                self.verdict.add_violation(
+                    Promise::Durability,
+                    format!(
+                        "the table at height {height} has {entry:?} for {prefix}, below the saved rank {saved_rank:?}"
+                    ),
+                );
+            }
         }
     }
 

@@ -197,3 +197,27 @@ fn accept_missing_entry_only_for_collected_withdrawal() {
         assert_eq!(promises, expected, "{withdrawal_rank:?} {read_epoch}");
     }
 }
+
+#[test]
+fn report_update_that_an_earlier_table_lacks_although_a_later_write_covers_it() {
+    for (sequence, version, expected) in [
+        (9, None, vec![]),
+        (10, None, vec![Durability]),
+        (19, Some(1), vec![]),
+        (20, Some(1), vec![Durability]),
+        (20, Some(3), vec![]),
+        (20, Some(4), vec![Comparability]),
+    ] {
+        let mut history = History::new(WatchedPrefixes { period: u64::MAX });
+        let entries = version.map(|version| (get_prefix(), build_entry(version)));
+        history.record_earlier_table(build_height(sequence), Vec::from_iter(entries));
+        for version in 1..=3 {
+            let height = build_height(10 * version);
+            history.record_update(get_prefix(), build_entry(version), Some(height));
+        }
+        let final_entries = [(get_prefix(), build_entry(3))];
+        let verdict = history.check_promises(build_height(39), final_entries.into_iter());
+        let promises = verdict.violations.iter().map(|violation| violation.promise);
+        assert_eq!(promises.collect::<Vec<_>>(), expected, "{sequence}");
+    }
+}

@@ -27,6 +27,9 @@ pub struct MergeOptions {
     /// The faults that occurred, in the format of faults.json. Each took effect between its `at_s` and `applied_s`.
     #[arg(long)]
     faults: Option<PathBuf>,
+    /// A recording of `save-table` from during the trace. It must hold every update with a receipt at or below its height.
+    #[arg(long = "earlier-table", value_name = "RECORDING")]
+    earlier_tables: Vec<PathBuf>,
     /// The JSON report to write.
     #[arg(long)]
     report: PathBuf,
@@ -121,6 +124,14 @@ impl Contents {
     }
 }
 
+fn add_earlier_table(path: &Path, expected: Preamble, history: &mut History) -> Result<()> {
+    let mut contents = Contents::default();
+    contents.add_recording(path, expected, history)?;
+    let (height, _) = (contents.final_table).context("expected a recording of save-table")?;
+    history.record_earlier_table(height, contents.final_entries);
+    Ok(())
+}
+
 /// Each process samples once per second from the same start, so equal indexes are simultaneous.
 /// The merged samples end with the first process that ended.
 fn merge_measurements(parts: Vec<Measurements>, region_count: usize) -> Measurements {
@@ -171,6 +182,9 @@ pub fn merge_recordings(options: &MergeOptions) -> Result<()> {
             .context("the recording of load is missing")?
             .get(),
     });
+    for path in &options.earlier_tables {
+        add_earlier_table(path, preamble, &mut history).with_context(|| describe_error(path))?;
+    }
     let mut contents = Contents::default();
     for (_, path) in recordings {
         contents

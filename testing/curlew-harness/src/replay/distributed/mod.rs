@@ -108,7 +108,7 @@ pub enum DistributedCommand {
         #[arg(long)]
         start_time: Option<u64>,
     },
-    /// Record the final table, after every `play` has ended.
+    /// Record the current table: the final one after every `play` has ended, or one for `merge --earlier-table`.
     SaveTable {
         workload_directory: PathBuf,
         #[command(flatten)]

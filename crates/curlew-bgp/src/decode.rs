@@ -3,14 +3,16 @@
 //! An error ends the session only if it leaves the message's prefixes unknown. Any other error
 //! withdraws them.
 
-use std::collections::BTreeSet;
 use std::net::IpAddr;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use curlew_client::RouteChange;
-use curlew_import::bgp::{Decoder, Family};
+use curlew_import::bgp::{Decoder, Family, Nlri};
+use curlew_import::update::{
+    AS_PATH, Attribute, COMMUNITIES, LARGE_COMMUNITIES, MP_REACH_NLRI, ORIGINATOR_ID,
+    UpdateMessage, UpdatePart,
+};
 use curlew_table::{Prefix, Route};
-use netgauze_bgp_pkt::iana::PathAttributeType as Type;
 use netgauze_bgp_pkt::notification::{BgpNotificationMessage, UpdateMessageError as Subcode};
 use netgauze_iana::address_family::AddressType;
 
@@ -19,10 +21,6 @@ use crate::attributes::{
     get_family, is_unicast_prefix, is_usable_next_hop,
 };
 use crate::handshake::{Parameters, build_error};
-
-const OPTIONAL_FLAG: u8 = 0x80;
-const TRANSITIVE_FLAG: u8 = 0x40;
-const EXTENDED_LENGTH_FLAG: u8 = 0x10;
 
 #[derive(Debug, Default)]
 pub struct Update {
@@ -60,232 +58,120 @@ impl FilterReason {
 /// What the path attributes of one message say.
 #[derive(Default)]
 struct Attributes {
-    codes: BTreeSet<u8>,
-    first_error: Option<anyhow::Error>,
-    next_hop: Option<IpAddr>,
+    is_well_formed: bool,
     metric: u32,
     communities: Vec<u32>,
     has_looped: bool,
-    /// MP_REACH_NLRI, if it is of a unicast family.
-    reachable: Option<(IpAddr, Vec<Prefix>)>,
-    /// MP_UNREACH_NLRI, if it is of a unicast family.
-    unreachable: Option<(Family, Vec<Prefix>)>,
 }
 
 /// An error has a NOTIFICATION, and ends the session.
 pub fn decode_update(body: &[u8], parameters: &Parameters) -> Result<Update> {
-    let mut body = Decoder(body);
-    let withdrawn = (body.read_section("withdrawn routes")).map_err(build_list_error)?;
-    let attributes = (body.read_section("path attributes")).map_err(build_list_error)?;
-    let read_ipv4_prefixes = |field| {
-        let value = Box::default();
-        read_prefixes(field, Family::Ipv4)
-            .map_err(|cause| build_update_error(Subcode::InvalidNetworkField { value }, cause))
+    let message = UpdateMessage::decode(Decoder(body), |list, family| {
+        list.read_nlri_list(family, false)
+    });
+    let mut message = message.map_err(|(part, cause)| build_update_error(part, cause))?;
+    let (attributes, attribute_error) = read_attributes(&mut message, parameters)?;
+    let mut update = Update {
+        attribute_error,
+        end_of_rib: (message.end_of_rib)
+            .map(|family| FAMILIES[usize::from(family == Family::Ipv6)]),
+        ..Update::default()
     };
-    let (withdrawn, announced) = (read_ipv4_prefixes(withdrawn)?, read_ipv4_prefixes(body)?);
-    let mut attributes = read_attributes(attributes, !announced.is_empty(), parameters)?;
-
-    let (family, unreachable) = attributes.unreachable.take().unzip();
-    let (multiprotocol_next_hop, reachable) = attributes.reachable.take().unzip();
-    let withdrawn = [withdrawn, unreachable.unwrap_or_default()].concat();
-    let announcements = [
-        (attributes.next_hop, announced),
-        (multiprotocol_next_hop, reachable.unwrap_or_default()),
-    ];
-    let mut update = Update::default();
-    if withdrawn.is_empty() && body.is_empty() {
-        update.end_of_rib = match attributes.codes.len() {
-            0 => Some(AddressType::Ipv4Unicast),
-            1 => family.map(|family| FAMILIES[usize::from(family == Family::Ipv6)]),
-            _ => None,
-        };
-    }
     let is_accepted = |prefix: &Prefix| {
         is_unicast_prefix(prefix) && parameters.families.contains(&get_family(prefix))
     };
-    let withdrawals = withdrawn.into_iter().filter(is_accepted);
+    let withdrawals = message
+        .withdrawals
+        .iter()
+        .map(|nlri| nlri.prefix)
+        .filter(is_accepted);
     update.changes = withdrawals.map(|prefix| (prefix, None)).collect();
-    for (next_hop, prefixes) in announcements {
-        for prefix in prefixes.into_iter().filter(is_accepted) {
-            let route = (attributes.build_route(&prefix, next_hop, parameters))
-                .inspect_err(|reason| update.filtered.push((prefix, *reason)));
+    for (Nlri { prefix, .. }, next_hop) in message.announcements {
+        if prefix.get_address().is_ipv6() && next_hop.is_some_and(|address| address.is_ipv4()) {
+            let cause = anyhow!("next hop length is 4, expected 16 or 32");
+            return Err(build_update_error(
+                UpdatePart::MultiprotocolAttribute,
+                cause,
+            ));
+        }
+        if is_accepted(&prefix) {
+            let route = (attributes.build_route(
+                &prefix,
+                next_hop.map(|address| address.to_canonical()),
+                parameters,
+            ))
+            .inspect_err(|reason| update.filtered.push((prefix, *reason)));
             update.changes.push((prefix, route.ok()));
         }
     }
-    update.attribute_error = attributes.first_error;
     Ok(update)
 }
 
-fn build_update_error(subcode: Subcode, cause: anyhow::Error) -> anyhow::Error {
+fn build_update_error(part: UpdatePart, cause: anyhow::Error) -> anyhow::Error {
+    let value = Box::default();
+    let subcode = match part {
+        UpdatePart::AttributeList => Subcode::MalformedAttributeList { value },
+        UpdatePart::PrefixList => Subcode::InvalidNetworkField { value },
+        UpdatePart::MultiprotocolAttribute => Subcode::OptionalAttributeError { value },
+    };
     let message = format!("the peer sent a malformed UPDATE: {cause:#}");
     build_error(BgpNotificationMessage::UpdateMessageError(subcode), message)
 }
 
-fn build_list_error(cause: anyhow::Error) -> anyhow::Error {
-    let value = Box::default();
-    build_update_error(Subcode::MalformedAttributeList { value }, cause)
-}
-
-fn read_prefixes(field: Decoder, family: Family) -> Result<Vec<Prefix>> {
-    let list = field.read_nlri_list(family, false)?;
-    Ok(list.into_iter().map(|nlri| nlri.prefix).collect())
-}
-
-fn holds_prefixes(code: u8) -> bool {
-    code == Type::MpReachNlri as u8 || code == Type::MpUnreachNlri as u8
-}
-
-/// Returns the flags, the type code and the value.
-fn read_attribute<'a>(list: &mut Decoder<'a>) -> Result<(u8, u8, Decoder<'a>)> {
-    let [flags, code] = list.read_array("attribute header")?;
-    let value = match flags & EXTENDED_LENGTH_FLAG {
-        0 => list.read_short_section("attribute")?,
-        _ => list.read_section("attribute")?,
-    };
-    Ok((flags, code, value))
-}
-
+/// Also returns the first error that only withdraws the announcements.
 fn read_attributes(
-    mut list: Decoder,
-    has_nlri_field: bool,
+    message: &mut UpdateMessage,
     parameters: &Parameters,
-) -> Result<Attributes> {
-    let mut attributes = Attributes::default();
-    while !list.is_empty() {
-        let has_prefixes = list.0.get(1).copied().is_some_and(holds_prefixes);
-        let (flags, code, value) = match read_attribute(&mut list) {
-            Ok(attribute) => attribute,
-            Err(error) if has_prefixes => return Err(build_list_error(error)),
-            Err(error) => {
-                attributes.first_error.get_or_insert(error);
-                break;
-            }
-        };
-        let is_repeated = !attributes.codes.insert(code);
-        if is_repeated && has_prefixes {
-            return Err(build_list_error(anyhow!("attribute {code} is repeated")));
-        }
-        // NEXT_HOP belongs only to the NLRI field (RFC 4760 section 3).
-        if is_repeated || code == Type::NextHop as u8 && !has_nlri_field {
-            continue;
-        }
-        let result = attributes.read_value(flags, code, value, parameters);
-        match result.with_context(|| format!("attribute {code}")) {
+) -> Result<(Attributes, Option<anyhow::Error>)> {
+    let (mut attributes, mut first_error) = (Attributes::default(), None);
+    for attribute in message.iter_attributes() {
+        let result = attributes.read_value(attribute, parameters);
+        match result.with_context(|| format!("attribute {}", attribute.code)) {
             Ok(()) => {}
-            Err(error) if has_prefixes => {
-                let subcode = Subcode::OptionalAttributeError { value: [].into() };
-                return Err(build_update_error(subcode, error));
+            Err(error) if attribute.has_prefixes() => {
+                return Err(build_update_error(
+                    UpdatePart::MultiprotocolAttribute,
+                    error,
+                ));
             }
-            Err(error) => _ = attributes.first_error.get_or_insert(error),
+            Err(error) => _ = first_error.get_or_insert(error),
         }
     }
+    first_error = first_error.or(message.attributes.overrun.take());
     // Attributes without prefixes suggest that the error has hidden them (RFC 7606 section 5.2).
-    let has_announcement = has_nlri_field || attributes.has_type(Type::MpReachNlri);
-    match attributes.first_error.take_if(|_| !has_announcement) {
-        Some(error) => Err(build_list_error(error)),
-        None => Ok(attributes),
+    let has_announcement =
+        message.has_nlri_field || message.attributes.find_value(MP_REACH_NLRI).is_some();
+    if let Some(error) = first_error.take_if(|_| !has_announcement) {
+        return Err(build_update_error(UpdatePart::AttributeList, error));
     }
-}
-
-/// Reads one or more items of `N` 32-bit numbers each.
-fn read_items<const N: usize>(value: Decoder) -> Result<Vec<[u32; N]>> {
-    let (length, item_bytes) = (value.0.len(), 4 * N);
-    ensure!(
-        length > 0 && length % item_bytes == 0,
-        "length is {length}, expected a nonzero multiple of {item_bytes}"
-    );
-    let items = value.0.as_chunks::<4>().0.as_chunks::<N>().0.iter();
-    Ok(items.map(|item| item.map(u32::from_be_bytes)).collect())
-}
-
-fn read_number(mut value: Decoder) -> Result<u32> {
-    let number = value.read_u32("value")?;
-    value.check_end("value").map(|()| number)
+    attributes.is_well_formed = first_error.is_none() && message.has_mandatory_attributes();
+    attributes.metric = message.attributes.read_metric().unwrap_or_default();
+    Ok((attributes, first_error))
 }
 
 impl Attributes {
-    fn has_type(&self, attribute_type: Type) -> bool {
-        self.codes.contains(&(attribute_type as u8))
-    }
-
-    /// Applies RFC 7606 section 7 and RFC 8092 section 6.
-    fn read_value(
-        &mut self,
-        flags: u8,
-        code: u8,
-        mut value: Decoder,
-        parameters: &Parameters,
-    ) -> Result<()> {
-        const WELL_KNOWN: u8 = TRANSITIVE_FLAG;
-        const OPTIONAL_TRANSITIVE: u8 = OPTIONAL_FLAG | TRANSITIVE_FLAG;
-        let is_internal = parameters.config.is_internal();
-        let expected_flags = match Type::try_from(code) {
-            Ok(Type::Origin) => {
-                let origin = value.0;
-                ensure!(
-                    matches!(origin, [0..=2]),
-                    "value is {origin:?}, expected 0, 1 or 2"
-                );
-                WELL_KNOWN
-            }
-            Ok(Type::AsPath) => {
-                self.read_as_path(value, parameters)?;
-                WELL_KNOWN
-            }
-            Ok(Type::NextHop) => {
-                self.next_hop = Some(read_number(value)?.to_be_bytes().into());
-                WELL_KNOWN
-            }
-            Ok(Type::MultiExitDiscriminator) => {
-                self.metric = read_number(value)?;
-                OPTIONAL_FLAG
-            }
-            Ok(Type::LocalPreference) if is_internal => read_number(value).map(|_| WELL_KNOWN)?,
-            Ok(Type::OriginatorId) if is_internal => {
-                self.has_looped |= read_number(value)? == parameters.config.router_id.to_bits();
-                OPTIONAL_FLAG
-            }
-            Ok(Type::ClusterList) if is_internal => {
-                read_items::<1>(value).map(|_| OPTIONAL_FLAG)?
-            }
-            Ok(Type::Communities) => {
-                self.communities = read_items::<1>(value)?.into_flattened();
-                OPTIONAL_TRANSITIVE
-            }
-            Ok(Type::ExtendedCommunities) => read_items::<2>(value).map(|_| OPTIONAL_TRANSITIVE)?,
-            Ok(Type::ExtendedCommunitiesIpv6) => {
-                read_items::<5>(value).map(|_| OPTIONAL_TRANSITIVE)?
-            }
-            Ok(Type::LargeCommunities) => {
-                self.has_looped |= read_items(value)?.contains(&EXPORT_COMMUNITY);
-                OPTIONAL_TRANSITIVE
-            }
-            Ok(Type::MpReachNlri) => {
-                if let Some(family) = value.read_unicast_family()? {
-                    let next_hop = value.read_next_hop()?;
-                    ensure!(
-                        family == Family::Ipv4 || next_hop.is_ipv6(),
-                        "next hop length is 4, expected 16 or 32"
-                    );
-                    value.read_u8("reserved byte")?;
-                    self.reachable = Some((next_hop.to_canonical(), read_prefixes(value, family)?));
-                }
-                OPTIONAL_FLAG
-            }
-            Ok(Type::MpUnreachNlri) => {
-                if let Some(family) = value.read_unicast_family()? {
-                    self.unreachable = Some((family, read_prefixes(value, family)?));
-                }
-                OPTIONAL_FLAG
-            }
-            Ok(Type::LocalPreference | Type::AtomicAggregate | Type::Aggregator) => return Ok(()),
-            _ => OPTIONAL_FLAG | flags & TRANSITIVE_FLAG,
-        };
-        let flags = flags & OPTIONAL_TRANSITIVE;
+    fn read_value(&mut self, attribute: &Attribute, parameters: &Parameters) -> Result<()> {
+        let config = &parameters.config;
+        attribute.check_format(config.is_internal())?;
         ensure!(
-            flags == expected_flags,
-            "flags are {flags:#x}, expected {expected_flags:#x}"
+            !attribute.is_unrecognized(),
+            "it is unknown, and lacks the optional flag"
         );
+        let words = attribute.value.0.as_chunks::<4>().0;
+        match attribute.code {
+            AS_PATH => self.read_as_path(attribute.value, parameters)?,
+            ORIGINATOR_ID if config.is_internal() => {
+                self.has_looped |= words == [config.router_id.octets()];
+            }
+            COMMUNITIES => {
+                self.communities = words.iter().copied().map(u32::from_be_bytes).collect()
+            }
+            LARGE_COMMUNITIES => {
+                self.has_looped |=
+                    (words.as_chunks().0).contains(&EXPORT_COMMUNITY.map(u32::to_be_bytes));
+            }
+            _ => {}
+        }
         Ok(())
     }
 
@@ -320,10 +206,7 @@ impl Attributes {
         next_hop: Option<IpAddr>,
         parameters: &Parameters,
     ) -> Result<Route, FilterReason> {
-        let is_well_formed = self.first_error.is_none()
-            && self.has_type(Type::Origin)
-            && self.has_type(Type::AsPath);
-        let next_hop = (next_hop.filter(|_| is_well_formed)).ok_or(FilterReason::Malformed)?;
+        let next_hop = (next_hop.filter(|_| self.is_well_formed)).ok_or(FilterReason::Malformed)?;
         let has_community = |community| self.communities.contains(&community);
         if self.has_looped {
             Err(FilterReason::Loop)

@@ -23,7 +23,7 @@ use crate::claim_log::ClaimLog;
 use crate::claims::Claims;
 use crate::directories::get_gateways_directory;
 use crate::handshake::{Connection, HANDSHAKE_TIMEOUT, Parameters, has_notification, open_session};
-use crate::import::{Importer, wait_for_fresh_view};
+use crate::import::Importer;
 use crate::monitor::{Monitor, build_router};
 use crate::origin_import::OriginImporter;
 use crate::protection::{is_local, list_host_addresses};
@@ -31,6 +31,7 @@ use crate::retry::RETRY_INTERVAL;
 use crate::rib::Rib;
 use crate::session::run_session;
 use crate::state::SharedState;
+use crate::submissions::wait_for_fresh_view;
 use crate::views::ViewFollower;
 
 /// Runs until an error that no retry removes. Needs a multi-threaded runtime.

@@ -20,6 +20,7 @@ mod retry;
 mod rib;
 mod session;
 mod state;
+mod submissions;
 #[cfg(test)]
 mod tests;
 mod views;

@@ -14,7 +14,7 @@ mod route_list;
 pub mod samples;
 #[cfg(test)]
 mod tests;
-mod update;
+pub mod update;
 
 use std::fmt;
 use std::fs::File;

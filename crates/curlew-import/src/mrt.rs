@@ -397,25 +397,28 @@ impl RecordReader {
 
     fn read_update(&mut self, envelope: &Envelope, body: Decoder) -> Result<()> {
         let encodings = self.get_encodings(envelope)?;
-        let update = UpdateMessage::decode(body, envelope.is_internal_peer, |list, family| {
+        let update = UpdateMessage::decode(body, |list, family| {
             if envelope.has_path_ids {
                 list.read_nlri_list(family, true)
             } else {
                 encodings[family as usize].read_nlri_list(list, family)
             }
-        })?;
+        })
+        .map_err(|(_, error)| error)?;
         if update.withdrawals.is_empty() && update.announcements.is_empty() {
             return self.skip_record();
         }
+        let is_malformed = update.is_malformed(envelope.is_internal_peer);
+        let metric = update.attributes.read_metric().unwrap_or_default();
         let (collector, sender) = (&mut self.collector, envelope.sender);
         for nlri in update.withdrawals {
             collector.withdraw_path(sender, nlri)?;
         }
         for (nlri, next_hop) in update.announcements {
-            if update.is_malformed {
+            if is_malformed {
                 collector.withdraw_malformed_path(sender, nlri)?;
             } else {
-                collector.announce_path(sender, nlri, next_hop, update.metric)?;
+                collector.announce_path(sender, nlri, next_hop, metric)?;
             }
         }
         if sender == envelope.peer {

@@ -11,23 +11,24 @@ const TRANSITIVE_FLAG: u8 = 0x40;
 const EXTENDED_LENGTH_FLAG: u8 = 0x10;
 
 const ORIGIN: u8 = 1;
-const AS_PATH: u8 = 2;
+pub const AS_PATH: u8 = 2;
 const NEXT_HOP: u8 = 3;
 const MULTI_EXIT_DISC: u8 = 4;
 const LOCAL_PREF: u8 = 5;
-const COMMUNITIES: u8 = 8;
-const ORIGINATOR_ID: u8 = 9;
+const AGGREGATOR: u8 = 7;
+pub const COMMUNITIES: u8 = 8;
+pub const ORIGINATOR_ID: u8 = 9;
 const CLUSTER_LIST: u8 = 10;
-const MP_REACH_NLRI: u8 = 14;
+pub const MP_REACH_NLRI: u8 = 14;
 const MP_UNREACH_NLRI: u8 = 15;
 const EXTENDED_COMMUNITIES: u8 = 16;
 const IPV6_EXTENDED_COMMUNITIES: u8 = 25;
-const LARGE_COMMUNITIES: u8 = 32;
+pub const LARGE_COMMUNITIES: u8 = 32;
 
-struct Attribute<'a> {
+pub struct Attribute<'a> {
     flags: u8,
-    code: u8,
-    value: Decoder<'a>,
+    pub code: u8,
+    pub value: Decoder<'a>,
 }
 
 impl<'a> Attribute<'a> {
@@ -41,9 +42,9 @@ impl<'a> Attribute<'a> {
         Ok(Self { flags, code, value })
     }
 
-    /// Whether this attribute calls for treat-as-withdraw (RFC 7606 sections 3 and 7, RFC 8092).
+    /// Fails if this attribute calls for treat-as-withdraw (RFC 7606 sections 3 and 7, RFC 8092).
     /// Any other malformed attribute is discarded, as are the internal ones of an external peer.
-    fn is_malformed(&self, is_internal_peer: bool) -> bool {
+    pub fn check_format(&self, is_internal_peer: bool) -> Result<()> {
         const BOTH_FLAGS: u8 = OPTIONAL_FLAG | TRANSITIVE_FLAG;
         let length = self.value.0.len();
         let is_list_of = |item_size| length > 0 && length.is_multiple_of(item_size);
@@ -64,9 +65,24 @@ impl<'a> Attribute<'a> {
             EXTENDED_COMMUNITIES => (BOTH_FLAGS, is_list_of(8)),
             IPV6_EXTENDED_COMMUNITIES => (BOTH_FLAGS, is_list_of(20)),
             LARGE_COMMUNITIES => (BOTH_FLAGS, is_list_of(12)),
-            _ => return false,
+            _ => return Ok(()),
         };
-        !is_valid || self.flags & BOTH_FLAGS != expected_flags
+        ensure!(is_valid, "its value of length {length} is invalid");
+        let flags = self.flags & BOTH_FLAGS;
+        ensure!(
+            flags == expected_flags,
+            "flags are {flags:#x}, expected {expected_flags:#x}"
+        );
+        Ok(())
+    }
+
+    /// Whether its flags claim that it is well-known, which only those of RFC 4271 are.
+    pub fn is_unrecognized(&self) -> bool {
+        self.flags & OPTIONAL_FLAG == 0 && !(ORIGIN..=AGGREGATOR).contains(&self.code)
+    }
+
+    pub fn has_prefixes(&self) -> bool {
+        matches!(self.code, MP_REACH_NLRI | MP_UNREACH_NLRI)
     }
 }
 
@@ -81,10 +97,10 @@ fn is_as_path(mut bytes: &[u8], as_number_size: usize) -> bool {
 }
 
 /// The first occurrence of each attribute (RFC 7606 section 3).
-pub(super) struct Attributes<'a> {
+pub struct Attributes<'a> {
     list: Vec<Attribute<'a>>,
     /// Set if the last attribute exceeds the total length (RFC 7606 section 4).
-    overrun: Option<anyhow::Error>,
+    pub overrun: Option<anyhow::Error>,
 }
 
 impl<'a> Attributes<'a> {
@@ -110,13 +126,13 @@ impl<'a> Attributes<'a> {
     }
 
     /// The collector itself encodes a table entry, so an error in one is damage to the file.
-    pub fn decode_table_entry(input: &mut Decoder<'a>) -> Result<Self> {
+    pub(super) fn decode_table_entry(input: &mut Decoder<'a>) -> Result<Self> {
         let mut attributes = Self::decode(input)?;
         attributes.read_plain_next_hop()?;
         attributes.overrun.take().map_or(Ok(attributes), Err)
     }
 
-    fn find_value(&self, code: u8) -> Option<Decoder<'a>> {
+    pub fn find_value(&self, code: u8) -> Option<Decoder<'a>> {
         let attribute = self.list.iter().find(|attribute| attribute.code == code);
         attribute.map(|attribute| attribute.value)
     }
@@ -152,59 +168,90 @@ impl<'a> Attributes<'a> {
         }
         input.read_next_hop().map(Some)
     }
+}
 
-    /// NEXT_HOP counts only in a message with prefixes outside MP_REACH_NLRI (RFC 4760 section 3).
-    fn is_malformed(&self, needs_next_hop: bool, is_internal_peer: bool) -> bool {
-        let is_relevant = |code| code != NEXT_HOP || needs_next_hop;
-        let is_missing = |code| is_relevant(code) && self.find_value(code).is_none();
-        self.overrun.is_some()
-            || [ORIGIN, AS_PATH, NEXT_HOP].into_iter().any(is_missing)
-            || (self.list.iter())
-                .any(|item| is_relevant(item.code) && item.is_malformed(is_internal_peer))
-    }
+/// The part of an UPDATE message in which an error has left its prefixes unknown.
+#[derive(Clone, Copy, Debug)]
+pub enum UpdatePart {
+    AttributeList,
+    PrefixList,
+    MultiprotocolAttribute,
 }
 
 /// The unicast contents of an UPDATE message.
-pub(super) struct UpdateMessage {
+pub struct UpdateMessage<'a> {
     pub withdrawals: Vec<Nlri>,
     /// Each prefix with its next hop.
     pub announcements: Vec<(Nlri, Option<IpAddr>)>,
-    pub metric: u32,
-    /// Whether `announcements` must be treated as withdrawals.
-    pub is_malformed: bool,
+    pub attributes: Attributes<'a>,
+    /// Whether it announces prefixes outside MP_REACH_NLRI.
+    pub has_nlri_field: bool,
+    /// The family of which it marks the End-of-RIB (RFC 4724 section 2).
+    pub end_of_rib: Option<Family>,
 }
 
-impl UpdateMessage {
+impl<'a> UpdateMessage<'a> {
     /// `read_nlri_list` decodes a list of prefixes in the session's encoding.
     pub fn decode(
-        mut input: Decoder,
-        is_internal_peer: bool,
+        mut input: Decoder<'a>,
         mut read_nlri_list: impl FnMut(Decoder, Family) -> Result<Vec<Nlri>>,
-    ) -> Result<Self> {
-        let mut withdrawals =
-            read_nlri_list(input.read_section("withdrawn route list")?, Family::Ipv4)?;
-        let attributes = Attributes::decode(&mut input)?;
+    ) -> Result<Self, (UpdatePart, anyhow::Error)> {
+        use UpdatePart::{AttributeList, MultiprotocolAttribute, PrefixList};
+        let locate = |part| move |error| (part, error);
+        let withdrawn =
+            (input.read_section("withdrawn route list")).map_err(locate(AttributeList))?;
+        let withdrawals = read_nlri_list(withdrawn, Family::Ipv4).map_err(locate(PrefixList))?;
+        let attributes = Attributes::decode(&mut input).map_err(locate(AttributeList))?;
         let next_hop = attributes.read_plain_next_hop().unwrap_or_default();
-        let list = read_nlri_list(input, Family::Ipv4)?;
-        let mut announcements: Vec<_> = list.into_iter().map(|nlri| (nlri, next_hop)).collect();
-        if let Some(mut input) = attributes.find_value(MP_UNREACH_NLRI)
+        let list = read_nlri_list(input, Family::Ipv4).map_err(locate(PrefixList))?;
+        let mut message = Self {
+            withdrawals,
+            announcements: list.into_iter().map(|nlri| (nlri, next_hop)).collect(),
+            has_nlri_field: !input.is_empty(),
+            end_of_rib: attributes.list.is_empty().then_some(Family::Ipv4),
+            attributes,
+        };
+        (message.read_multiprotocol_prefixes(read_nlri_list))
+            .map_err(locate(MultiprotocolAttribute))?;
+        (message.end_of_rib).take_if(|_| message.has_nlri_field || !message.withdrawals.is_empty());
+        Ok(message)
+    }
+
+    fn read_multiprotocol_prefixes(
+        &mut self,
+        mut read_nlri_list: impl FnMut(Decoder, Family) -> Result<Vec<Nlri>>,
+    ) -> Result<()> {
+        if let Some(mut input) = self.attributes.find_value(MP_UNREACH_NLRI)
             && let Some(family) = input.read_unicast_family()?
         {
-            withdrawals.extend(read_nlri_list(input, family)?);
+            self.withdrawals.extend(read_nlri_list(input, family)?);
+            self.end_of_rib = (self.attributes.list.len() == 1).then_some(family);
         }
-        if let Some(mut input) = attributes.find_value(MP_REACH_NLRI)
+        if let Some(mut input) = self.attributes.find_value(MP_REACH_NLRI)
             && let Some(family) = input.read_unicast_family()?
         {
             let next_hop = Some(input.read_next_hop()?);
             input.read_u8("reserved byte")?;
             let list = read_nlri_list(input, family)?;
-            announcements.extend(list.into_iter().map(|nlri| (nlri, next_hop)));
+            (self.announcements).extend(list.into_iter().map(|nlri| (nlri, next_hop)));
         }
-        Ok(Self {
-            withdrawals,
-            announcements,
-            metric: attributes.read_metric().unwrap_or_default(),
-            is_malformed: attributes.is_malformed(!input.is_empty(), is_internal_peer),
-        })
+        Ok(())
+    }
+
+    /// NEXT_HOP belongs only to the NLRI field (RFC 4760 section 3).
+    pub fn iter_attributes(&self) -> impl Iterator<Item = &Attribute<'a>> {
+        (self.attributes.list.iter()).filter(|item| item.code != NEXT_HOP || self.has_nlri_field)
+    }
+
+    pub fn has_mandatory_attributes(&self) -> bool {
+        let is_present = |code| self.attributes.find_value(code).is_some();
+        is_present(ORIGIN) && is_present(AS_PATH) && (is_present(NEXT_HOP) || !self.has_nlri_field)
+    }
+
+    /// Whether `announcements` must be treated as withdrawals.
+    pub(super) fn is_malformed(&self, is_internal_peer: bool) -> bool {
+        self.attributes.overrun.is_some()
+            || !self.has_mandatory_attributes()
+            || (self.iter_attributes()).any(|item| item.check_format(is_internal_peer).is_err())
     }
 }

@@ -5,7 +5,7 @@
 
 use std::net::IpAddr;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use curlew_client::RouteChange;
 use curlew_import::bgp::{Decoder, Family, Nlri};
 use curlew_import::update::{
@@ -87,13 +87,6 @@ pub fn decode_update(body: &[u8], parameters: &Parameters) -> Result<Update> {
         .filter(is_accepted);
     update.changes = withdrawals.map(|prefix| (prefix, None)).collect();
     for (Nlri { prefix, .. }, next_hop) in message.announcements {
-        if prefix.get_address().is_ipv6() && next_hop.is_some_and(|address| address.is_ipv4()) {
-            let cause = anyhow!("next hop length is 4, expected 16 or 32");
-            return Err(build_update_error(
-                UpdatePart::MultiprotocolAttribute,
-                cause,
-            ));
-        }
         if is_accepted(&prefix) {
             let route = (attributes.build_route(
                 &prefix,
@@ -165,6 +158,10 @@ impl Attributes {
             }
             COMMUNITIES => {
                 self.communities = words.iter().copied().map(u32::from_be_bytes).collect()
+            }
+            // The AFI of IPv6, the SAFI of unicast, and the length of the next hop.
+            MP_REACH_NLRI if words.first() == Some(&[0, 2, 1, 4]) => {
+                bail!("next hop length is 4, expected 16 or 32")
             }
             LARGE_COMMUNITIES => {
                 self.has_looped |=

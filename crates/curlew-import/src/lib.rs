@@ -11,7 +11,6 @@ mod json;
 mod lines;
 mod mrt;
 mod route_list;
-pub mod samples;
 #[cfg(test)]
 mod tests;
 pub mod update;

@@ -200,8 +200,8 @@ impl<'a> UpdateMessage<'a> {
         let locate = |part| move |error| (part, error);
         let withdrawn =
             (input.read_section("withdrawn route list")).map_err(locate(AttributeList))?;
-        let withdrawals = read_nlri_list(withdrawn, Family::Ipv4).map_err(locate(PrefixList))?;
         let attributes = Attributes::decode(&mut input).map_err(locate(AttributeList))?;
+        let withdrawals = read_nlri_list(withdrawn, Family::Ipv4).map_err(locate(PrefixList))?;
         let next_hop = attributes.read_plain_next_hop().unwrap_or_default();
         let list = read_nlri_list(input, Family::Ipv4).map_err(locate(PrefixList))?;
         let mut message = Self {

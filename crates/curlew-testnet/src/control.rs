@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::error::Context;
-use crate::{Error, Fault, NodeLaunch, NodeState, NodeStatus, ProxyCounters, Result, Testnet};
+use crate::{Error, Fault, NodeState, NodeStatus, ProxyCounters, Result, Testnet};
 
 const PROTOCOL_VERSION: u32 = 1;
 const CONTROL_DIRECTORY: &str = "control";
@@ -31,7 +31,6 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 pub(crate) enum Request {
     GetStatus,
     ApplyFault(Fault),
-    RelaunchNode(NodeIndex, NodeLaunch),
     ShutDown,
 }
 
@@ -90,7 +89,7 @@ impl ControlServer {
                 .mode(0o700)
                 .create(&path)?;
             let locked_directory = File::open(&path)?;
-            // A request can name a program to run, and a copied directory may have lost its mode.
+            // A request can delete a disk, and a copied directory may have lost its mode.
             locked_directory.set_permissions(Permissions::from_mode(0o700))?;
             match locked_directory.try_lock() {
                 Err(TryLockError::WouldBlock) => return Ok(None),
@@ -162,12 +161,6 @@ impl Testnet {
             ),
             _ => Ok(()),
         }
-    }
-
-    /// Restarts `node` on its disk with `launch`, which later restarts also use.
-    pub fn relaunch_node(&self, node: NodeIndex, launch: NodeLaunch) -> Result<()> {
-        self.send_request(&Request::RelaunchNode(node, launch))?;
-        self.wait_until_listening(&[node])
     }
 
     /// Stops the nodes and the proxy, and keeps the disks. Returns once the ports are free.

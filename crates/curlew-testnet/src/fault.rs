@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, RegionRef, Result};
+use crate::RegionRef;
 
 /// The type parameters let a caller name nodes and regions by selectors, which it resolves later.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -58,49 +58,6 @@ impl<Nodes, Region> Fault<Nodes, Region> {
                 None
             }
         }
-    }
-
-    /// Returns this fault for `nodes`, with each list of regions replaced by `resolve_regions`.
-    pub fn resolve_selectors(
-        &self,
-        nodes: Vec<u16>,
-        resolve_regions: impl Fn(&[Region]) -> Vec<RegionRef>,
-    ) -> Result<Fault> {
-        let resolve_pair = |pair: &[Region; 2]| {
-            resolve_regions(pair).try_into().map_err(|regions| {
-                Error::InvalidInput(format!("regions is {regions:?}, expected a pair"))
-            })
-        };
-        Ok(match *self {
-            Self::Partition { ref sides, one_way } => Fault::Partition {
-                sides: sides.iter().map(|side| resolve_regions(side)).collect(),
-                one_way,
-            },
-            Self::CutLink { ref regions } => Fault::CutLink {
-                regions: resolve_pair(regions)?,
-            },
-            Self::Heal => Fault::Heal,
-            Self::SetLink {
-                ref regions,
-                loss_percent,
-                extra_delay_ms,
-                mbit_s,
-            } => Fault::SetLink {
-                regions: match regions {
-                    LinkSelector::All => LinkSelector::All,
-                    LinkSelector::Pair(pair) => LinkSelector::Pair(resolve_pair(pair)?),
-                },
-                loss_percent,
-                extra_delay_ms,
-                mbit_s,
-            },
-            Self::Kill { .. } => Fault::Kill { nodes },
-            Self::Terminate { .. } => Fault::Terminate { nodes },
-            Self::Pause { .. } => Fault::Pause { nodes },
-            Self::Resume { .. } => Fault::Resume { nodes },
-            Self::SaveDisk { .. } => Fault::SaveDisk { nodes },
-            Self::Restart { disk, .. } => Fault::Restart { nodes, disk },
-        })
     }
 }
 

@@ -9,7 +9,6 @@ mod ports;
 mod process;
 mod proxy;
 mod readiness;
-mod replacement;
 mod supervisor;
 mod topology;
 

@@ -232,17 +232,14 @@ fn report_node_that_exits_during_start() {
 #[test]
 fn keep_launch_override_across_restarts() {
     let (testnet, _directory, _ports) = create_testnet();
-    let _supervisor = testnet.start(&build_options()).unwrap();
     let cpu = nix::sched::sched_getcpu().unwrap();
-    testnet
-        .relaunch_node(
-            3,
-            NodeLaunch {
-                cpus: Some(vec![cpu]),
-                ..build_options().launch
-            },
-        )
-        .unwrap();
+    let mut options = build_options();
+    let launch = NodeLaunch {
+        cpus: Some(vec![cpu]),
+        ..options.launch.clone()
+    };
+    options.overrides.insert(3, launch);
+    let _supervisor = testnet.start(&options).unwrap();
     testnet
         .apply_fault(&Fault::Restart {
             nodes: vec![3],

@@ -221,3 +221,11 @@ fn import_blackhole_community_as_discard_route_only_on_request() {
         );
     }
 }
+
+#[test]
+fn withdraw_both_families_of_update_that_lacks_next_hop() {
+    let frame = build_update(&ATTRIBUTES.replace("400304 0a000001", IPV6_ATTRIBUTE));
+    let update = decode_frame(&frame, &build_parameters(65000)).unwrap();
+    let prefixes = ["192.0.2.0/24", "2001:db8::/32"].map(|text| text.parse().unwrap());
+    assert_eq!(update.changes, prefixes.map(|prefix| (prefix, None)));
+}

@@ -72,19 +72,17 @@ impl Clock {
 pub struct ClockSample {
     sent_at: Instant,
     round_trip: Duration,
-    /// `None` if the node reported no time.
-    clock: Option<Clock>,
+    clock: Clock,
 }
 
 impl ClockSample {
     fn confirms(&self, local: &Clock, tolerance: Duration) -> bool {
-        self.clock.is_some_and(|slowest| {
-            let fastest = Clock {
-                instant: self.sent_at,
-                ..slowest
-            };
-            !local.is_ahead_of(&fastest, tolerance) && !slowest.is_ahead_of(local, tolerance)
-        })
+        let slowest = self.clock;
+        let fastest = Clock {
+            instant: self.sent_at,
+            ..slowest
+        };
+        !local.is_ahead_of(&fastest, tolerance) && !slowest.is_ahead_of(local, tolerance)
     }
 
     /// A delayed answer confirms any error up to its delay.
@@ -93,11 +91,11 @@ impl ClockSample {
     }
 
     /// Assumes that the node read its clock in the middle of the round trip.
-    fn estimate_clock(&self) -> Option<Clock> {
-        self.clock.map(|clock| Clock {
+    fn estimate_clock(&self) -> Clock {
+        Clock {
             instant: self.sent_at + self.round_trip / 2,
-            ..clock
-        })
+            ..self.clock
+        }
     }
 }
 
@@ -180,7 +178,7 @@ impl Client {
             (Some(median), median.is_delayed())
         };
         let contradiction = median.filter(|median| !median.confirms(&clock, MAX_ERROR));
-        clock = (contradiction.and_then(|median| median.estimate_clock())).unwrap_or(clock);
+        clock = contradiction.map_or(clock, |median| median.estimate_clock());
         clock.compared_at = (!is_delayed).then_some(local.instant);
         Ok(clock)
     }
@@ -208,9 +206,7 @@ impl Client {
             }
             samples.push(sample);
             if samples.len() == quorum {
-                samples.sort_by_key(|sample| {
-                    (sample.estimate_clock().unwrap_or(clock)).get_time_us(clock.instant)
-                });
+                samples.sort_by_key(|sample| sample.estimate_clock().get_time_us(clock.instant));
                 return Ok(samples[quorum / 2]);
             }
         }
@@ -247,11 +243,11 @@ impl Client {
             request_certificate(channel, minimum_height)
         };
         let response = pool.call_node(node, call).await?;
-        let clock = (response.unix_time_us > 0).then(|| Clock {
+        let clock = Clock {
             instant: Instant::now(),
             unix_time_us: response.unix_time_us,
             compared_at: None,
-        });
+        };
         Ok((
             ClockSample {
                 sent_at,

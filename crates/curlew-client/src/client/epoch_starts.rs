@@ -25,8 +25,8 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy)]
 struct EpochStart {
-    /// The epoch had begun by this time. `None` if the nodes' release states no age.
-    time: Option<Instant>,
+    /// The epoch had begun by this time.
+    time: Instant,
     /// Whether the nodes need not be asked again for an earlier change.
     is_final: bool,
 }
@@ -50,8 +50,8 @@ impl EpochStarts {
                 .map_or(learned_at, |(_, next)| learned_at.min(*next));
             let time = reported
                 .get(&epoch)
-                .map_or(Some(latest), |start| start.time);
-            starts.extend(time.map(|time| (epoch, time.min(latest))));
+                .map_or(latest, |start| start.time.min(latest));
+            starts.push((epoch, time));
         }
         starts
     }
@@ -65,10 +65,10 @@ impl EpochStarts {
                 && (self.reported.lock().get(epoch)).is_none_or(|start| !start.is_final)
         }) {
             let start = (client.fetch_epoch_start(epoch, issued_at).await?).unwrap_or(EpochStart {
-                time: Some(time),
+                time,
                 is_final: true,
             });
-            let time = start.time.min(Some(time));
+            let time = start.time.min(time);
             (self.reported.lock()).insert(epoch, EpochStart { time, ..start });
         }
         Ok(())
@@ -103,7 +103,7 @@ impl Client {
             reports.sort_unstable();
             let is_final = reports.len() == quorum;
             if let Some(&time) = reports.get(trusted_count - 1)
-                && (is_final || time <= Some(issued_at))
+                && (is_final || time <= issued_at)
             {
                 return Ok(Some(EpochStart { time, is_final }));
             }
@@ -118,7 +118,7 @@ impl Client {
     }
 
     /// Asks `node` until it holds the file of `epoch`. A delayed answer only makes the result later.
-    async fn fetch_start_report(&self, node: NodeIndex, epoch: u64) -> Option<Instant> {
+    async fn fetch_start_report(&self, node: NodeIndex, epoch: u64) -> Instant {
         let request = GetClusterFileRequest {
             epoch,
             omits_file: true,
@@ -130,9 +130,10 @@ impl Client {
                     .await
             };
             if let Ok(response) = self.0.quorum_pool.call_node(node, call).await
-                && (response.age_us.is_some() || !response.cluster_file.is_empty())
+                && let Some(age_us) = response.age_us
+                && let Some(time) = Instant::now().checked_sub(Duration::from_micros(age_us))
             {
-                return Instant::now().checked_sub(Duration::from_micros(response.age_us?));
+                return time;
             }
             sleep(RETRY_INTERVAL).await;
         }

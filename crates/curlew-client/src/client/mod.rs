@@ -24,10 +24,10 @@ use crate::computation::run_computation;
 use bytes::Bytes;
 use curlew_rpc::proto::monitor_client::MonitorClient;
 use curlew_rpc::proto::{GetStatusRequest, NodeStatus};
-use curlew_table::{Entry, Prefix, Proof, Route, Update};
+use curlew_table::{Entry, Prefix, Proof, Route};
 use curlew_types::{
-    Certificate, Cluster, Height, MAX_REQUEST_UPDATE_COUNT, NodeIndex, OperatorKey,
-    WireCertificate, WireRequest, sign_request, verify_request,
+    Certificate, Cluster, Height, NodeIndex, OperatorKey, WireCertificate, WireRequest,
+    sign_request,
 };
 use epochs::EpochState;
 use minimum_read_height::MinimumReadHeight;
@@ -179,30 +179,6 @@ impl Client {
                 versions.observe_version(prefix, entry.version, now_us);
             }
         }
-    }
-
-    /// Checks, without a network, that the cluster file lets `key` update all of `prefixes`.
-    pub fn check_authorization(
-        &self,
-        key: &OperatorKey,
-        prefixes: impl IntoIterator<Item = Prefix>,
-    ) -> Result<()> {
-        // Applies the nodes' own rule to requests that are never sent and would outrank nothing.
-        let mut updates = prefixes
-            .into_iter()
-            .map(|prefix| Update {
-                prefix,
-                version: 0,
-                route: None,
-            })
-            .peekable();
-        while updates.peek().is_some() {
-            let batch: Vec<_> = updates.by_ref().take(MAX_REQUEST_UPDATE_COUNT).collect();
-            sign_request(self.get_cluster(), key, &batch)
-                .and_then(|request| verify_request(request, self.get_cluster()))
-                .map_err(Error::from_invalid_request)?;
-        }
-        Ok(())
     }
 
     /// Returns what `node` claims about itself.

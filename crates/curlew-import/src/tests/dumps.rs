@@ -1,7 +1,7 @@
 //! Files with several table dumps, and dumps with several paths of one peer.
 
 use super::*;
-use crate::samples::*;
+use curlew_test_samples::*;
 
 const IPV6_ROUTE: &str = "2001:db8::/32 2001:db8::1 0";
 

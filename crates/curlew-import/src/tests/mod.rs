@@ -75,7 +75,7 @@ fn read_every_format_from_input_with_short_reads() {
         }
     }
 
-    for contents in samples::build_sample_files() {
+    for contents in curlew_test_samples::build_sample_files() {
         let file = read_routes(SingleByteReader(&contents), &ImportOptions::default()).unwrap();
         assert_eq!(file.routes, read_contents(&contents, None).unwrap().routes);
     }

@@ -1,7 +1,7 @@
 use std::io::Write;
 
 use super::*;
-use crate::samples::*;
+use curlew_test_samples::*;
 
 const EXPECTED_UPDATES: [&str; 5] = [
     "0.0.0.0/0 198.51.100.1 1",

@@ -1,7 +1,7 @@
 //! BGP4MP messages: unmarked ADD-PATH, NOTIFICATION and malformed UPDATE messages.
 
 use super::*;
-use crate::samples::*;
+use curlew_test_samples::*;
 
 const ROUTE: &str = "10.0.0.0/8 198.51.100.1 1";
 /// 0.0.0.0/0, 66.64.0.0/15 and 10.0.0.0/8, or path 1,000,000 of 10.0.0.0/8.

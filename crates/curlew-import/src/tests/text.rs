@@ -140,7 +140,7 @@ fn read_json_export() {
 
 #[test]
 fn read_bgpdump_lines() {
-    let text = crate::samples::BGPDUMP_LINES;
+    let text = curlew_test_samples::BGPDUMP_LINES;
     let file = assert_routes(
         text,
         &[
@@ -176,7 +176,7 @@ fn refuse_csv_that_is_cut_inside_next_hop() {
 fn discard_bgpdump_announcements_of_ended_session() {
     let text = format!(
         "{}BGP4MP|6|STATE|192.0.2.1|64500|6|1",
-        crate::samples::BGPDUMP_LINES
+        curlew_test_samples::BGPDUMP_LINES
     );
     assert_routes(text, &["10.0.0.0/8 withdrawn"]);
 }
@@ -395,7 +395,7 @@ fn read_filters_of_concatenated_and_resaved_exports() {
 
 #[test]
 fn refuse_bgpdump_output_that_is_cut_inside_any_line() {
-    let text = crate::samples::BGPDUMP_LINES;
+    let text = curlew_test_samples::BGPDUMP_LINES;
     for length in 1..text.len() {
         let (kept, rest) = text.split_at(length);
         if !kept.ends_with('\n') && !rest.starts_with('\n') {
@@ -411,7 +411,7 @@ fn refuse_bgpdump_output_that_is_cut_inside_any_line() {
 
 #[test]
 fn discard_bgpdump_announcements_when_next_session_starts() {
-    let text = crate::samples::BGPDUMP_LINES;
+    let text = curlew_test_samples::BGPDUMP_LINES;
     assert_routes(
         format!("{text}BGP4MP|6|STATE|192.0.2.1|64500|5|6\n"),
         &["10.0.0.0/8 withdrawn"],

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 pub use self::hosts::Host;
 use crate::error::{Context, ensure_input};
 use crate::{AddressPlan, Result, Topology};
+use std::ops::Range;
 
 const MANIFEST_VERSION: u64 = 1;
 const MANIFEST_FILE: &str = "testnet.json";
@@ -129,6 +130,11 @@ impl Testnet {
 
     pub fn get_addresses(&self) -> AddressPlan {
         self.addresses
+    }
+
+    /// The hosts that run a node which the first cluster file does not list.
+    pub fn iter_standby_hosts(&self) -> Range<NodeIndex> {
+        self.get_spec().node_count as NodeIndex..self.get_addresses().iter_nodes().end
     }
 
     pub fn get_cluster(&self) -> &Arc<Cluster> {

@@ -3,11 +3,11 @@
 use std::io::Read;
 
 use anyhow::Result;
-use curlew_import::{ImportOptions, read_routes, samples};
+use curlew_import::{ImportOptions, read_routes};
 use curlew_table::{Prefix, Route};
 
 pub fn build_seeds() -> Result<Vec<Vec<u8>>> {
-    let mut files = samples::build_sample_files();
+    let mut files = curlew_test_samples::build_sample_files();
     let mut compressed = Vec::new();
     flate2::read::GzEncoder::new(&files[0][..], Default::default()).read_to_end(&mut compressed)?;
     files.extend([compressed, b"10.0.0.0/8\n2001:db8::/32\n".into()]);

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use curlew_simulator::byzantine::Behavior;
-use curlew_testnet::{Fault, Testnet};
+use curlew_testnet::{Fault, LinkSelector, Testnet};
 use curlew_types::{Cluster, NodeIndex, NodeSet};
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::Value;
@@ -128,7 +128,42 @@ pub fn resolve_fault(
     cluster: &Cluster,
 ) -> Result<Fault> {
     let select_regions = |selectors: &[_]| selection.select_regions(selectors, cluster);
-    Ok(fault.resolve_selectors(nodes.iter().collect(), select_regions)?)
+    let nodes = Vec::from_iter(nodes.iter());
+    let resolve_pair = |pair: &[RegionSelector; 2]| {
+        select_regions(pair)
+            .try_into()
+            .map_err(|regions| anyhow!("regions is {regions:?}, expected a pair"))
+    };
+    Ok(match *fault {
+        Fault::Partition { ref sides, one_way } => Fault::Partition {
+            sides: sides.iter().map(|side| select_regions(side)).collect(),
+            one_way,
+        },
+        Fault::CutLink { ref regions } => Fault::CutLink {
+            regions: resolve_pair(regions)?,
+        },
+        Fault::Heal => Fault::Heal,
+        Fault::SetLink {
+            ref regions,
+            loss_percent,
+            extra_delay_ms,
+            mbit_s,
+        } => Fault::SetLink {
+            regions: match regions {
+                LinkSelector::All => LinkSelector::All,
+                LinkSelector::Pair(pair) => LinkSelector::Pair(resolve_pair(pair)?),
+            },
+            loss_percent,
+            extra_delay_ms,
+            mbit_s,
+        },
+        Fault::Kill { .. } => Fault::Kill { nodes },
+        Fault::Terminate { .. } => Fault::Terminate { nodes },
+        Fault::Pause { .. } => Fault::Pause { nodes },
+        Fault::Resume { .. } => Fault::Resume { nodes },
+        Fault::SaveDisk { .. } => Fault::SaveDisk { nodes },
+        Fault::Restart { disk, .. } => Fault::Restart { nodes, disk },
+    })
 }
 
 /// Returns the actions in order of time.

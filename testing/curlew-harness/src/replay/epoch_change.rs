@@ -11,6 +11,7 @@ use curlew_types::{CLUSTER_FORMAT_VERSION, ClusterFile, NodeIndex, WireRequest};
 use serde_json::{Value, json};
 
 use super::recorder::HistoryEvent;
+use super::replacement::build_replacement_plan;
 use super::supervisor::Programs;
 use super::writers::submit_until_committed;
 use super::{Run, SETUP_TIMEOUT};
@@ -37,7 +38,8 @@ pub async fn change_epoch(run: &Run) -> Result<Value> {
         .context("the operator cannot commit before its revocation")?;
 
     let replaced_nodes = select_replaced_nodes(run)?;
-    let mut plan = tokio::task::block_in_place(|| testnet.build_replacement_plan(&replaced_nodes))?;
+    let mut plan =
+        tokio::task::block_in_place(|| build_replacement_plan(testnet, &replaced_nodes))?;
     plan.operators.retain(|other| other.id != operator.id);
     let log = run_change(testnet, &run.programs, &plan).await?;
 

@@ -13,6 +13,7 @@ mod phases;
 mod playback;
 mod readers;
 mod recorder;
+mod replacement;
 mod report;
 mod run;
 mod sampler;

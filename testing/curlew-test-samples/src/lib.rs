@@ -1,6 +1,6 @@
 //! Small valid files of every format, for tests and as fuzzing seeds.
 
-pub(crate) const BGPDUMP_LINES: &str = "\
+pub const BGPDUMP_LINES: &str = "\
 TABLE_DUMP2|1|B|192.0.2.1|64500|10.0.0.0/8|64500|IGP|192.0.2.3|0|4||NAG||
 TABLE_DUMP2|1|B|0.0.0.0|0|10.9.0.0/16||INCOMPLETE|255.255.255.255|0|0||NAG||
 BGP4MP|2|STATE|192.0.2.8|64501|6|1
@@ -11,20 +11,20 @@ BGP4MP_AP|4|A|192.0.2.1|64500|::/0|2|64500|IGP|2001:db8::2|0|2||NAG||
 BGP4MP_AP|4|A|192.0.2.1|64500|::/0|3|64500|IGP|2001:db8::3|0|3||NAG||
 BGP4MP_AP|5|W|192.0.2.1|64500|::/0|1
 ";
-pub(crate) const PEER: [u8; 4] = [192, 0, 2, 1];
-pub(crate) const LOCAL_ADDRESS: [u8; 4] = [192, 0, 2, 254];
+pub const PEER: [u8; 4] = [192, 0, 2, 1];
+pub const LOCAL_ADDRESS: [u8; 4] = [192, 0, 2, 254];
 /// 2001:db8::/32 as NLRI.
-pub(crate) const IPV6_NLRI: [u8; 5] = [32, 0x20, 0x01, 0x0d, 0xb8];
+pub const IPV6_NLRI: [u8; 5] = [32, 0x20, 0x01, 0x0d, 0xb8];
 
-pub(crate) fn encode_ipv6(text: &str) -> [u8; 16] {
+pub fn encode_ipv6(text: &str) -> [u8; 16] {
     text.parse::<std::net::Ipv6Addr>().unwrap().octets()
 }
 
-pub(crate) fn encode_section(bytes: &[u8]) -> Vec<u8> {
+pub fn encode_section(bytes: &[u8]) -> Vec<u8> {
     [&(bytes.len() as u16).to_be_bytes(), bytes].concat()
 }
 
-pub(crate) fn encode_record(record_type: u8, subtype: u8, parts: &[&[u8]]) -> Vec<u8> {
+pub fn encode_record(record_type: u8, subtype: u8, parts: &[&[u8]]) -> Vec<u8> {
     // This timestamp equals the magic number of bzip2.
     [
         b"BZh9",
@@ -34,20 +34,20 @@ pub(crate) fn encode_record(record_type: u8, subtype: u8, parts: &[&[u8]]) -> Ve
     .concat()
 }
 
-pub(crate) fn encode_attribute(code: u8, parts: &[&[u8]]) -> Vec<u8> {
+pub fn encode_attribute(code: u8, parts: &[&[u8]]) -> Vec<u8> {
     [vec![0x90, code], encode_section(&parts.concat())].concat()
 }
 
 /// ORIGIN and an empty AS_PATH.
-pub(crate) const BASE_ATTRIBUTES: [u8; 7] = [0x40, 1, 1, 0, 0x40, 2, 0];
+pub const BASE_ATTRIBUTES: [u8; 7] = [0x40, 1, 1, 0, 0x40, 2, 0];
 
 /// NEXT_HOP 198.51.100.`host`, MULTI_EXIT_DISC `host` and `BASE_ATTRIBUTES`.
-pub(crate) fn encode_path(host: u8) -> Vec<u8> {
+pub fn encode_path(host: u8) -> Vec<u8> {
     let next_hop = [0x40, 3, 4, 198, 51, 100, host];
     [next_hop, [0x80, 4, 4, 0, 0, 0, host], BASE_ATTRIBUTES].concat()
 }
 
-pub(crate) fn encode_update(withdrawn: &[u8], attributes: &[u8], announced: &[u8]) -> Vec<u8> {
+pub fn encode_update(withdrawn: &[u8], attributes: &[u8], announced: &[u8]) -> Vec<u8> {
     let body = [
         &encode_section(withdrawn),
         &encode_section(attributes),
@@ -58,7 +58,7 @@ pub(crate) fn encode_update(withdrawn: &[u8], attributes: &[u8], announced: &[u8
 }
 
 /// The body of a BGP4MP record with 4-byte AS numbers, for an internal peer.
-pub(crate) fn encode_message(message_type: u8, body: &[u8]) -> Vec<u8> {
+pub fn encode_message(message_type: u8, body: &[u8]) -> Vec<u8> {
     let length = (body.len() as u16 + 19).to_be_bytes();
     [
         &[0; 11][..],
@@ -73,7 +73,7 @@ pub(crate) fn encode_message(message_type: u8, body: &[u8]) -> Vec<u8> {
     .concat()
 }
 
-pub(crate) fn encode_rib(subtype: u8, nlri: &[u8], entries: &[(u8, &[u8], Vec<u8>)]) -> Vec<u8> {
+pub fn encode_rib(subtype: u8, nlri: &[u8], entries: &[(u8, &[u8], Vec<u8>)]) -> Vec<u8> {
     let mut body = [&[0; 4], nlri, &[0, entries.len() as u8]].concat();
     for (peer_index, path_id, attributes) in entries {
         body.extend(
@@ -89,7 +89,7 @@ pub(crate) fn encode_rib(subtype: u8, nlri: &[u8], entries: &[(u8, &[u8], Vec<u8
 }
 
 /// Peer 0 is `PEER`, and peer 1 is 2001:db8::99.
-pub(crate) fn encode_peer_table() -> Vec<u8> {
+pub fn encode_peer_table() -> Vec<u8> {
     let second_peer = encode_ipv6("2001:db8::99");
     encode_record(
         13,
@@ -107,7 +107,7 @@ pub(crate) fn encode_peer_table() -> Vec<u8> {
     )
 }
 
-pub(crate) fn build_update_records() -> Vec<Vec<u8>> {
+pub fn build_update_records() -> Vec<Vec<u8>> {
     let mp_reach = encode_attribute(
         14,
         &[
@@ -146,7 +146,7 @@ pub(crate) fn build_update_records() -> Vec<Vec<u8>> {
     ]
 }
 
-pub(crate) fn build_table_records() -> Vec<Vec<u8>> {
+pub fn build_table_records() -> Vec<Vec<u8>> {
     let next_hop = encode_ipv6("2001:db8::1");
     let short_mp_reach = encode_attribute(14, &[&[16], &next_hop]);
     let both_next_hops = [

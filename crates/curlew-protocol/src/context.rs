@@ -56,7 +56,7 @@ pub(crate) struct Context {
     pub unix_us: u64,
     /// `None` in term 0. Only the pacemaker changes it.
     pub term: Option<Term>,
-    /// The current bound on a one-way delay. Only the pacemaker sets it.
+    /// The current bound on a one-way delay. See [`crate::delay_bound`].
     pub delay_bound: Duration,
     /// The peers of the last `Event::Congested` for stream messages, and those for any messages.
     pub congested_peers: NodeSet,

@@ -15,6 +15,7 @@
 
 pub mod catch_up;
 mod context;
+mod delay_bound;
 mod dissemination;
 mod hold_timer;
 mod interface;

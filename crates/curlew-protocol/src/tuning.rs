@@ -1,7 +1,7 @@
 //! The tuning constants of progress. `docs/protocol.md` lists them and derives latencies from them.
 //!
 //! Times are multiples of the delay bound [`DELTA`]. A node scales each `_TIMEOUT` with its current
-//! bound, which grows with the measured round trips and after failed terms. Intervals do not scale.
+//! bound, which follows its measured round trips, processor waits and syncs. Intervals do not scale.
 
 use std::time::Duration;
 
@@ -59,7 +59,7 @@ pub const LAG_TIMEOUT: Duration = multiply_delta(3.0);
 pub const RETENTION_TIMEOUT: Duration = multiply_delta(20.0);
 /// A certificate counts as progress if its timestamp is at most this old.
 pub const FRESHNESS_TIMEOUT: Duration = multiply_delta(20.0);
-/// A hold-down lasts at least this long, and this much progress halves the delay bound.
+/// A hold-down lasts at least this long.
 pub const HOLD_INTERVAL: Duration = multiply_delta(20.0);
 /// A node reports that it cannot vote in time once a sync of its log has taken this long. A vote
 /// can wait for two syncs, and a write must commit in 2 s.
@@ -71,8 +71,6 @@ pub const HUNG_SYNC_INTERVAL: Duration = multiply_delta(30.0);
 pub const MAX_UNCERTIFIED_PROPOSAL_COUNT: usize = 128;
 /// A link that has been congested this long may have dropped messages.
 pub const LOSSY_CONGESTION_INTERVAL: Duration = multiply_delta(7.5);
-/// The delay bound doubles after this many failed terms.
-pub const FAILED_TERMS_PER_DOUBLING: u32 = 3;
 /// Mean interval at which one more node of a region begins to verify single term votes.
 pub const SHARE_CHECK_INTERVAL: Duration = DELTA;
 /// Interval between heartbeats on a link that is down or unmeasured, and during an election.

@@ -39,7 +39,7 @@ impl SyncMonitor {
         if self.awaited_sync.map(|(index, _)| index) != first_unsynced_index {
             self.awaited_sync = first_unsynced_index.zip(Some(now));
         }
-        if self.has_waited(now, SLOW_SYNC_INTERVAL) {
+        if self.get_sync_age(now) >= SLOW_SYNC_INTERVAL {
             self.slow_hold.restart(now);
         }
     }
@@ -49,11 +49,11 @@ impl SyncMonitor {
     }
 
     pub fn is_hung(&self, now: Duration) -> bool {
-        self.has_waited(now, HUNG_SYNC_INTERVAL)
+        self.get_sync_age(now) >= HUNG_SYNC_INTERVAL
     }
 
-    fn has_waited(&self, now: Duration, interval: Duration) -> bool {
-        (self.awaited_sync).is_some_and(|(_, since)| now >= since + interval)
+    pub fn get_sync_age(&self, now: Duration) -> Duration {
+        (self.awaited_sync).map_or(Duration::ZERO, |(_, since)| now - since)
     }
 }
 

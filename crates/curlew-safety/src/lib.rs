@@ -49,7 +49,7 @@ pub type IdMap<V> = indexmap::IndexMap<Hash, V, foldhash::fast::RandomState>;
 /// A node does not vote for a timestamp further than this ahead of its own clock.
 pub const MAX_CLOCK_OFFSET_US: u64 = 500_000;
 
-pub fn is_timestamp_early(header: &Header, unix_us: u64) -> bool {
+fn is_timestamp_early(header: &Header, unix_us: u64) -> bool {
     header.timestamp_us > unix_us.saturating_add(MAX_CLOCK_OFFSET_US)
 }
 

@@ -212,6 +212,10 @@ impl Mempool {
         &mut self.store
     }
 
+    pub fn is_flooded(&self, now: Duration) -> bool {
+        self.throttle.has_busy_source(now)
+    }
+
     /// Returns whether a batch that a quorum has reported is undecided for longer than usual.
     pub fn is_lagging(&self, context: &Context) -> bool {
         self.lanes.lags_by(context, LAG_TIMEOUT)

@@ -1,6 +1,5 @@
 //! Decides when the proposer is replaced, and by whom (`docs/protocol.md` section 6).
 
-mod backoff;
 mod elections;
 mod placement;
 mod takeover;
@@ -11,7 +10,6 @@ use curlew_types::{
     Candidates, Certificate, Height, NodeIndex, NodeSet, TermCertificate, TermVote,
 };
 
-use self::backoff::DelayBound;
 use self::elections::Elections;
 use self::placement::Placement;
 use self::takeover::Takeover;
@@ -31,8 +29,6 @@ const SILENCE_COMPLAINT: &str = "the proposer is silent";
 pub(crate) struct Observations {
     pub has_overdue_request: bool,
     pub is_forwarding_ignored: bool,
-    /// The timestamp of the term's newest proposal is too far ahead for a vote.
-    pub is_proposal_early: bool,
     /// Moving the proposer would interrupt the drain of a backlog.
     pub is_lagging: bool,
     pub is_voting: bool,
@@ -49,7 +45,6 @@ pub(crate) struct Observations {
 pub(crate) struct Pacemaker {
     placement: Placement,
     elections: Elections,
-    delay_bound: DelayBound,
     takeover: Takeover,
     /// No timer has started before this: the term's entry, or the last time without a quorum.
     restarted_at: Duration,
@@ -77,7 +72,6 @@ impl Pacemaker {
         Self {
             placement: Placement::new(context.cluster.clone(), context.node),
             elections: Elections::default(),
-            delay_bound: DelayBound::default(),
             takeover: Takeover::default(),
             restarted_at: context.now,
             progress_at: None,
@@ -166,22 +160,10 @@ impl Pacemaker {
         {
             self.fresh_timestamp_us = header.timestamp_us;
             self.progress_at = Some(context.now);
-            self.delay_bound.record_progress(context.now);
         }
-    }
-
-    pub fn set_quorum_round_trip(&mut self, round_trip: Duration) {
-        self.delay_bound.quorum_round_trip = round_trip;
     }
 
     pub fn poll(&mut self, context: &mut Context, links: &Links, observations: &Observations) {
-        let previous_bound = self.delay_bound.get_duration();
-        self.delay_bound.record_voters(links.get_voting_peers());
-        // A voter has returned, so this term may only now have a quorum.
-        if self.delay_bound.get_duration() < previous_bound {
-            self.restarted_at = context.now;
-        }
-        context.delay_bound = self.delay_bound.get_duration();
         let settled_at = if observations.is_lagging {
             context.now
         } else {
@@ -254,15 +236,7 @@ impl Pacemaker {
             && !(links.get_reachable() - links.get_restarting_peers() - links.get_blocked_peers())
                 .contains(proposer)
         {
-            // No backoff applies: waiting longer cannot help a proposer that no peer has a link to,
-            // or that says that it cannot vote.
             Some("the proposer is unreachable or cannot vote")
-        } else if observations.is_proposal_early
-            && context.now
-                >= self.restarted_at.max(self.progress_at.unwrap_or_default()) + progress_timeout
-        {
-            // No backoff applies, since no delay makes a proposal early.
-            Some("the proposer's clock is ahead")
         } else if has_expired(self.progress_at, progress_timeout) {
             Some("no fresh certificate has arrived")
         } else if observations.has_overdue_request && has_expired(None, LAG_TIMEOUT) {
@@ -334,11 +308,6 @@ impl Pacemaker {
         );
         context.counters.term_change_count += 1;
 
-        let has_failed = matches!(
-            Candidates::from_term(&context.cluster, term),
-            Candidates::Outside(_)
-        );
-        self.delay_bound.record_term_entry(has_failed);
         self.placement
             .record_term_entry(context, term, self.progress_at.is_some());
         (self.restarted_at, self.next_complaint_at) = (now, now);

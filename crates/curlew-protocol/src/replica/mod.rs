@@ -8,7 +8,7 @@ mod voting;
 
 use std::time::Duration;
 
-use curlew_safety::{Safety, is_timestamp_early};
+use curlew_safety::Safety;
 use curlew_types::{Height, NodeSet, Request};
 use rand::RngExt;
 
@@ -16,6 +16,7 @@ use crate::DurableState;
 use crate::Role;
 use crate::catch_up::CatchUp;
 use crate::context::Context;
+use crate::delay_bound::DelayBound;
 use crate::dissemination::Dissemination;
 use crate::interface::{Action, Event, Now, PreviousEpoch, ReplicaConfig, StateMachine, Status};
 use crate::links::Links;
@@ -41,6 +42,7 @@ pub struct Replica {
     /// The arrival of a seal that has not taken effect yet.
     drain_started_at: Option<Duration>,
     sync_monitor: SyncMonitor,
+    delay_bound: DelayBound,
     /// At the last poll, the first reason for not voting that is neither the node's role nor a seal.
     stall_reason: Option<NonVotingReason>,
     /// The disk hangs, or the node is far behind an honest peer, so its catch-up will advance.
@@ -75,6 +77,7 @@ impl Replica {
             is_stopping: false,
             drain_started_at: None,
             sync_monitor: SyncMonitor::default(),
+            delay_bound: DelayBound::default(),
             stall_reason: None,
             is_blocked: false,
             context,
@@ -191,6 +194,11 @@ impl Replica {
         if is_poll_due {
             self.poll_startup();
             self.poll_stall();
+            let sync_age = self.sync_monitor.get_sync_age(now);
+            // Faulty nodes must not gain time from a flood.
+            let lateness = (now - self.next_poll_at) * u32::from(!self.mempool.is_flooded(now));
+            self.delay_bound.record_poll(lateness, sync_age);
+            self.context.delay_bound = self.delay_bound.get_duration();
         }
         if self.pacemaker.check_next_share(&mut self.context) {
             self.advance_elections();
@@ -325,10 +333,6 @@ impl Replica {
         let observations = Observations {
             has_overdue_request: has_overdue_request(self),
             is_forwarding_ignored: self.mempool.is_forwarding_ignored(&self.context),
-            is_proposal_early: self.dissemination.get_newest().is_some_and(|(header, _)| {
-                header.height.term == self.context.get_term()
-                    && is_timestamp_early(&header, self.context.unix_us)
-            }),
             is_lagging: self.mempool.is_lagging(&self.context),
             is_voting: self.safety.get_role() == Role::Voting,
             lost_nodes: self.get_lost_nodes(),

@@ -200,7 +200,7 @@ impl Replica {
                 negative_balances: heartbeat.negative_balances,
             };
             self.mempool.record_negative_balances(peer, report);
-            (self.pacemaker).set_quorum_round_trip(links.measure_quorum_round_trip());
+            (self.delay_bound).set_quorum_round_trip(links.measure_quorum_round_trip());
         }
         self.catch_up
             .note_peer_height(peer, heartbeat.height, context.now);

@@ -112,22 +112,17 @@ fn sign_only_term_votes(simulator: &mut Simulator, node: NodeIndex) -> Result<()
     simulator.mark_faulty(node)
 }
 
-/// The term outlasts the 1,024 proposals that a node stores. Empty ones have even sequences.
 #[test]
-fn let_returning_node_vote_in_long_term_without_certificate() -> Result<()> {
+fn let_returning_node_vote_after_long_cut_without_certificate() -> Result<()> {
     let (mut simulator, _, honest) = start_long_cut(sign_only_term_votes)?;
-    simulator.wait_until(20_000 * SECOND, |simulator| {
-        (simulator.get_status(honest)).is_some_and(|status| status.signed_height.sequence > 2_100)
-    })?;
-    let term = get_term(&simulator);
+    // More than the 1,024 proposals that a node stores, at four per second.
+    simulator.run_for(300 * SECOND)?;
     simulator.apply_fault(simulator.get_all_processes(), Fault::Heal)?;
-    let view = commit_update(&mut simulator, honest, COMMIT_TIMEOUT)?;
-    assert_eq!(view.get_height().term, term);
-    Ok(())
+    commit_update(&mut simulator, honest, COMMIT_TIMEOUT).map(drop)
 }
 
 /// Returns a cluster whose terms have failed for 400 s, and the proposer of a term that has just begun.
-fn start_with_long_timeouts() -> Result<(Simulator, NodeIndex)> {
+fn start_after_failed_terms() -> Result<(Simulator, NodeIndex)> {
     let (mut simulator, _) = start_cluster(Config::new(4, 1))?;
     simulator.set_message_filter(|_, _, message| {
         (!matches!(message, Message::Proposal(_) | Message::Envelope(_))).then_some(Duration::ZERO)
@@ -144,7 +139,7 @@ fn start_with_long_timeouts() -> Result<(Simulator, NodeIndex)> {
 
 #[test]
 fn replace_restarted_proposer_in_time_after_many_failed_terms() -> Result<()> {
-    let (mut simulator, proposer) = start_with_long_timeouts()?;
+    let (mut simulator, proposer) = start_after_failed_terms()?;
     simulator.apply_fault(NodeSet::from_node(proposer), Fault::Kill)?;
     simulator.clear_faults(simulator.get_all_processes())?;
     let [ingress] = select_others(&simulator, proposer);
@@ -153,7 +148,7 @@ fn replace_restarted_proposer_in_time_after_many_failed_terms() -> Result<()> {
 
 #[test]
 fn replace_proposer_with_fast_clock_in_time_after_many_failed_terms() -> Result<()> {
-    let (mut simulator, proposer) = start_with_long_timeouts()?;
+    let (mut simulator, proposer) = start_after_failed_terms()?;
     simulator.clear_faults(simulator.get_all_processes())?;
     let offset_us = 3_600_000_000;
     simulator.apply_fault(
@@ -164,24 +159,17 @@ fn replace_proposer_with_fast_clock_in_time_after_many_failed_terms() -> Result<
     commit_update(&mut simulator, ingress, COMMIT_TIMEOUT).map(drop)
 }
 
-fn measure_latency_under_withholding_proposer_with_long_timeouts() -> Result<Duration> {
-    let (mut simulator, proposer) = start_with_long_timeouts()?;
+#[test]
+fn replace_withholding_proposer_in_time_after_many_failed_terms() -> Result<()> {
+    let (mut simulator, proposer) = start_after_failed_terms()?;
     simulator.mark_faulty(proposer)?;
     simulator.set_message_filter(move |from, _, message| {
         let is_withheld =
             from == proposer && matches!(message, Message::Proposal(_) | Message::Envelope(_));
         (!is_withheld).then_some(Duration::ZERO)
     });
-    let ([ingress], healed_at) = (select_others(&simulator, proposer), simulator.get_time());
-    commit_update(&mut simulator, ingress, 400 * SECOND)?;
-    Ok(simulator.get_time() - healed_at)
-}
-
-#[test]
-#[should_panic(expected = "P5 is violated")]
-fn replace_withholding_proposer_in_time_after_many_failed_terms() {
-    let latency = measure_latency_under_withholding_proposer_with_long_timeouts().unwrap();
-    assert!(latency <= COMMIT_TIMEOUT, "P5 is violated: {latency:?}");
+    let [ingress] = select_others(&simulator, proposer);
+    commit_update(&mut simulator, ingress, COMMIT_TIMEOUT).map(drop)
 }
 
 #[test]

@@ -288,3 +288,19 @@ fn commit_heavy_load_of_ingress_whose_forwards_proposer_ignores() -> Result<()> 
     assert_eq!(requests.len(), 0, "the proposer censors requests");
     Ok(())
 }
+
+/// No timeout of the smallest delay bound covers these syncs.
+#[test]
+fn commit_although_quorum_needs_slow_disks() -> Result<()> {
+    for (slow_count, sync_ms) in [(3, 1_000), (3, 2_500), (7, 1_000), (7, 2_500)] {
+        let (mut simulator, proposer) = start_cluster(Config::new(7, 1))?;
+        let delay = Duration::from_millis(sync_ms);
+        let nodes = simulator.get_all_processes().iter().take(slow_count);
+        simulator.apply_fault(nodes.collect(), Fault::SetSyncDelay(Some(delay)))?;
+        simulator.run_for(10 * SECOND)?;
+        for _ in 0..10 {
+            crate::commit_update(&mut simulator, proposer, 6 * delay)?;
+        }
+    }
+    Ok(())
+}

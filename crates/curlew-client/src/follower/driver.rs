@@ -203,7 +203,7 @@ impl<R: Replica> Driver<R> {
         let (channel, mut monitor) = (candidate.channel, self.create_monitor(upstream));
         let delta_base = self.replica.get_delta_base();
         let mut subscription = tokio::select! {
-            result = Subscription::open(channel.clone(), delta_base, !R::HAS_TABLE) => result?,
+            result = Subscription::open(channel.clone(), delta_base, self.replica.skips_transfers()) => result?,
             replacement = monitor.find_replacement() => return Ok(replacement),
         };
         tracing::debug!(%upstream, "subscribed");

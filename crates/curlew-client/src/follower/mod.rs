@@ -183,6 +183,16 @@ impl CertificateFollower {
         Self::spawn_driver(config, CertificateReplica::default())
     }
 
+    /// Loads its upstreams like a relay that holds the view at `height`: after a gap in the deltas, it
+    /// downloads the table before its next certificate.
+    pub fn start_like_relay(config: FollowerConfig, height: Height) -> Self {
+        let replica = CertificateReplica {
+            height: Some(height),
+            downloads_snapshots: true,
+        };
+        Self::spawn_driver(config, replica)
+    }
+
     /// Like [`Follower::receive_adoption`].
     pub async fn receive_certificate(&mut self) -> Result<Certificate> {
         self.receive_output().await

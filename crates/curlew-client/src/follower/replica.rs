@@ -9,6 +9,7 @@ use curlew_types::{Adoption, Certificate, Change, Height, View};
 
 use super::Context;
 use super::batch::Batch;
+use super::snapshot::discard_snapshot;
 use super::subscription::{Subscription, UnverifiedUpdate};
 use super::transfer::Transfer;
 use crate::computation::run_computation;
@@ -23,9 +24,13 @@ const MAX_DECODED_BATCH_BYTES: usize = 2 * MAX_DECODED_DELTA_BYTES;
 /// The state that a follower keeps across upstreams.
 pub(super) trait Replica: Send + 'static {
     type Output: Send + 'static;
-    const HAS_TABLE: bool;
 
     fn get_height(&self) -> Option<Height>;
+
+    /// Whether the upstream continues after a gap in its deltas without offering a transfer.
+    fn skips_transfers(&self) -> bool {
+        false
+    }
 
     /// The height to request deltas from. `None` requests a transfer.
     fn get_delta_base(&self) -> Option<Height> {
@@ -48,12 +53,17 @@ pub(super) trait Replica: Send + 'static {
 
 #[derive(Default)]
 pub(super) struct CertificateReplica {
-    height: Option<Height>,
+    pub height: Option<Height>,
+    /// After a gap in the deltas, it downloads the table like a relay, and discards it.
+    pub downloads_snapshots: bool,
 }
 
 impl Replica for CertificateReplica {
     type Output = Certificate;
-    const HAS_TABLE: bool = false;
+
+    fn skips_transfers(&self) -> bool {
+        !self.downloads_snapshots
+    }
 
     fn get_height(&self) -> Option<Height> {
         self.height
@@ -66,6 +76,10 @@ impl Replica for CertificateReplica {
         context: &Context,
     ) -> Result<(Certificate, Certificate), NodeFailure> {
         let batch = Batch::collect_updates(update, subscription, context)?;
+        if let Some(offer) = batch.transfer.filter(|_| self.downloads_snapshots) {
+            (context.status).send_modify(|status| status.transfer_count += 1);
+            discard_snapshot(subscription.client.clone(), offer.id).await?;
+        }
         let certificate = (context.config)
             .verify_subscribed_certificate(batch.certificate, &subscription.channel)
             .await?;
@@ -99,7 +113,6 @@ impl TableReplica {
 
 impl Replica for TableReplica {
     type Output = Adoption;
-    const HAS_TABLE: bool = true;
 
     fn get_height(&self) -> Option<Height> {
         self.view.as_ref().map(View::get_height)

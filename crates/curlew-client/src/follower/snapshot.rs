@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use curlew_rpc::proto::views_client::ViewsClient;
-use curlew_rpc::proto::{GetSnapshotRequest, SnapshotPart};
+use curlew_rpc::proto::{EndTransferRequest, GetSnapshotRequest, SnapshotPart};
 use curlew_rpc::transport::Channel;
 use curlew_table::{Chunk, ChunkQuery, KeyRange, MAX_CHUNK_BYTES, Table};
 use curlew_types::WireCertificate;
@@ -78,4 +78,15 @@ impl SnapshotStream {
         self.remainder = unverified.chunk.get_remainder(&unverified.query);
         Ok(Some(unverified))
     }
+}
+
+/// Receives the whole snapshot of `transfer_id`, and ends that transfer.
+pub(super) async fn discard_snapshot(
+    mut client: ViewsClient<Channel>,
+    transfer_id: u64,
+) -> Result<(), NodeFailure> {
+    let mut snapshot = SnapshotStream::open(client.clone(), transfer_id).await?;
+    while snapshot.parts.message().await?.is_some() {}
+    finish_call(client.end_transfer(EndTransferRequest { transfer_id })).await?;
+    Ok(())
 }

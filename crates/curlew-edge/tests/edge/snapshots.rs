@@ -1,6 +1,6 @@
 //! Transfers that share one encoding of the table.
 
-use curlew_client::follower::Subscription;
+use curlew_client::follower::{CertificateFollower, FollowerConfig, Subscription};
 use curlew_rpc::proto::views_client::ViewsClient;
 use curlew_rpc::proto::{GetSnapshotRequest, SnapshotPart};
 use curlew_table::Delta;
@@ -97,5 +97,29 @@ async fn end_stream_of_oldest_snapshot_at_limit() {
             }
         };
         assert_eq!(code, expected_code);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn download_table_without_keeping_it_only_after_gap_in_deltas() {
+    let (mut fixture, server) = start_cluster();
+    let held_view = fixture.publish_view(&[&server], generate_routes(1, 0..20_000));
+    let config = FollowerConfig::new(fixture.connector.clone());
+    let mut follower = CertificateFollower::start_like_relay(config, held_view.get_height());
+    let metrics = server.publisher.get_metrics();
+    for (version, has_gap) in [(2, false), (3, true)] {
+        if has_gap {
+            fixture.publish_view(&[], generate_routes(version, 10..20));
+        }
+        let view = fixture.publish_view(&[&server], generate_routes(version, 0..10));
+        wait_until(async || {
+            (run_with_timeout(follower.receive_certificate()).await)
+                .is_ok_and(|certificate| certificate == *view.get_certificate())
+        })
+        .await;
+        let transfer_count = follower.watch_status().borrow().transfer_count;
+        assert_eq!(transfer_count, u64::from(has_gap));
+        assert_eq!(metrics.sent_chunk_bytes.get() > 20_000, has_gap);
+        assert_eq!(metrics.transfers.get(), 0);
     }
 }

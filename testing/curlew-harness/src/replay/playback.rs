@@ -161,6 +161,13 @@ impl<'a> Playback<'a> {
             start,
             stop_sampler.clone(),
         ));
+        if let Some(start_s) = self.options.subscribers.subscriber_start_s {
+            let subscribers = self.subscribers.clone();
+            tokio::spawn(async move {
+                tokio::time::sleep_until((start + Duration::from_secs(start_s)).into()).await;
+                subscribers.start_subscriptions();
+            });
+        }
         let faults = tokio::spawn(play_faults(run.clone(), actions, start));
         let runtime = tokio::runtime::Handle::current();
         self.measurements.outcomes = tokio::task::block_in_place(|| {

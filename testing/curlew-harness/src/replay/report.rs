@@ -103,6 +103,9 @@ pub struct Report {
     pub wide_area_bytes_per_update: Option<f64>,
     /// From the start of the empty relays until all have stored the table.
     pub relay_load_s: f64,
+    /// From the last fault action, or the start, until all subscribers stay current. `None` if the
+    /// last sample has one that is not.
+    pub subscribers_current_after_s: Option<f64>,
     pub submission_lateness_ms: Percentiles,
     pub regions: Vec<Summary>,
     pub intervals: Vec<Interval>,
@@ -322,6 +325,10 @@ impl Measurements {
             wide_area_bytes_per_update: wide_area_bytes
                 .map(|bytes| bytes as f64 / summary.committed_count as f64),
             relay_load_s: self.relay_load_s,
+            subscribers_current_after_s: (self.samples.iter().rev())
+                .take_while(|sample| sample.subscribers.current_count == self.subscriber_count)
+                .last()
+                .map(|sample| (sample.time_s - fault_times_s.last().unwrap_or(&0.0)).max(0.0)),
             submission_lateness_ms: compute_percentiles(
                 self.outcomes
                     .iter()
@@ -480,6 +487,32 @@ pub mod tests {
             );
         }
         assert!(!build_test_report(&[]).meets_latency_promise);
+    }
+
+    #[test]
+    fn measure_time_from_last_fault_until_subscribers_stay_current() {
+        for (current_counts, expected) in [
+            ([2, 0, 2, 1, 2, 2], Some(2.5)),
+            ([2, 2, 2, 2, 2, 2], Some(0.0)),
+            ([2, 2, 2, 2, 2, 1], None),
+        ] {
+            let build_sample = |(second, current_count)| {
+                let mut sample = Sample::default();
+                (sample.time_s, sample.subscribers.current_count) = (second as f64, current_count);
+                sample
+            };
+            let measurements = Measurements {
+                subscriber_count: 2,
+                samples: (current_counts.into_iter().enumerate().map(build_sample)).collect(),
+                ..Measurements::default()
+            };
+            let options = ReportOptions {
+                report_operators: Vec::new(),
+            };
+            let (verdict, details) = Default::default();
+            let report = measurements.build_report(verdict, details, &[0.5, 1.5], &options);
+            assert_eq!(report.subscribers_current_after_s, expected);
+        }
     }
 
     #[test]

@@ -70,6 +70,7 @@ pub async fn observe_nodes(
         let subscriber_options = SubscriberOptions {
             subscribers: options.subscribers_per_node,
             subscriber_node: Some(node),
+            subscriber_start_s: None,
         };
         subscribers.push(Subscribers::start(testnet, &subscriber_options, &mut processes).await?);
         let connector = Connector::from_config(&testnet.get_direct_client_config(0), None)?;
@@ -77,6 +78,9 @@ pub async fn observe_nodes(
         followers.spawn(record_deliveries(config, node, stop.clone()));
     }
 
+    subscribers
+        .iter()
+        .try_for_each(Subscribers::yield_processors)?;
     tokio::time::sleep_until(start.into()).await;
     let observer = tokio::spawn(observe_host(testnet.clone(), options.host, stop.clone()));
     let mut subscriber_totals = Vec::new();

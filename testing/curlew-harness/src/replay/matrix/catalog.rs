@@ -14,6 +14,7 @@ use crate::replay::selectors::NodeSelector::{
     self, All, NextProposer, Previous, Proposer, ProposerRegion, Random, Region,
 };
 use crate::replay::selectors::RegionSelector::{self, OtherRegion, OtherRegions};
+use crate::replay::subscribers::SubscriberOptions;
 use crate::workload::{
     BULK_OPERATOR, Load, REGION_COUNT, RewriteOptions, get_busiest_region, get_operator_region,
 };
@@ -566,6 +567,7 @@ impl Catalog {
                 .with_figure("bytes_per_update", AtMost(24.0), |report| {
                     report.get_sample(END_S).subscriber_bytes_per_update
                 }),
+            self.build_transfers(),
             (self.base.build_variant("burst", 17))
                 .with_changes(|scenario| scenario.workload.rewrite = burst)
                 .with_action(4, cut_region(CUT_REGION, REGION_COUNT))
@@ -583,6 +585,36 @@ impl Catalog {
                 .with_changes(|scenario| scenario.settings.playback.edge_relays = 1)
                 .with_figure("relay_load_s", Any, |report| report.relay_load_s),
         ]
+    }
+
+    /// Empty subscribers all download the table from one node.
+    fn build_transfers(&self) -> Scenario {
+        const START_S: f64 = 10.0;
+        let subscriber_count = self.get_subscriber_count(334);
+        let find_duration_s = move |report: &Report| {
+            report.find_recovery_s(START_S, |sample| {
+                sample.subscribers.current_count == subscriber_count
+            })
+        };
+        (self.base.build_variant("transfers", 26))
+            .with_changes(|scenario| {
+                scenario.settings.playback.subscribers = SubscriberOptions {
+                    subscribers: subscriber_count,
+                    subscriber_node: Some(0),
+                    subscriber_start_s: Some(START_S as u64),
+                };
+            })
+            .with_figure("all_current_after_s", AtMost(15.0), find_duration_s)
+            .with_figure("subscriptions", AtMost(subscriber_count as f64), |report| {
+                report.get_sample(END_S).subscribers.subscription_count as f64
+            })
+            .with_figure("percent_of_earlier_p99", AtMost(120.0), move |report| {
+                let end_s = START_S + find_duration_s(report)?;
+                compute_percent(
+                    report.compute_p99_ms(START_S..end_s, |_| true),
+                    report.compute_p99_ms(2.0..START_S - 1.0, |_| true),
+                )
+            })
     }
 
     /// All processes lose half their cores for 10 s, twice in five minutes.

@@ -30,9 +30,12 @@ use tokio::time::{Instant, sleep, timeout};
 use super::SETUP_TIMEOUT;
 use super::sampler::{STALE_AGE_MS, read_cpu_s};
 
-/// Subscribers of one process and its single runtime thread. Each may open 16 connections while it
+/// Subscribers of one process. Each may open 16 connections while it
 /// searches for an upstream, so a process needs up to 16,000 descriptors.
 const MAX_PROCESS_SUBSCRIBER_COUNT: usize = 1000;
+/// glibc would otherwise unmap the buffers of each large release, and fault them in again for the next.
+const ALLOCATOR_SETTINGS: &str =
+    "glibc.malloc.trim_threshold=268435456:glibc.malloc.mmap_threshold=33554432";
 /// Subscribers that start per second, over all processes.
 const RAMP_RATE: usize = 2000;
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
@@ -131,6 +134,7 @@ impl Subscribers {
                     (options.subscriber_start_s)
                         .map(|start_s| format!("--subscriber-start-s={start_s}")),
                 )
+                .env("GLIBC_TUNABLES", ALLOCATOR_SETTINGS)
                 .stdin(Stdio::piped())
                 .stdout(Stdio::piped())
                 .kill_on_drop(true)
@@ -276,7 +280,9 @@ async fn receive_height(config: FollowerConfig) -> Height {
 }
 
 /// The body of a child process. Runs until its standard output is closed.
-#[tokio::main(flavor = "current_thread")]
+///
+/// One thread would need over 12 s to receive 334 tables. Four cost a sixth more for the deltas.
+#[tokio::main(worker_threads = 2)]
 pub async fn run_subscribers(process: &SubscriberProcessOptions) -> Result<()> {
     curlew_server::raise_descriptor_limit()?;
     let (testnet, options) = (Testnet::open(&process.testnet_directory)?, &process.options);

@@ -54,6 +54,9 @@ pub struct Outcome {
     pub finished_at: Duration,
     /// How late the harness began to sign the request. It is part of the latency.
     pub lateness: Duration,
+    /// How long a large request then waited for its operator's earlier ones. It is part of the
+    /// latency, but not of `RETRY_TIMEOUT`.
+    pub pacing_delay: Duration,
     pub region: usize,
     pub operator: OperatorId,
     pub update_count: u64,
@@ -79,7 +82,7 @@ impl Outcome {
     /// Sets `status`, and adds the reply to `history` if the client was isolated throughout.
     pub fn judge_reply(&mut self, timeline: &Timeline, history: &mut History) {
         let access = timeline.get_access_between(self.region, self.scheduled_at, self.finished_at);
-        let is_late = self.finished_at > self.scheduled_at + RETRY_TIMEOUT;
+        let is_late = self.finished_at > self.scheduled_at + self.pacing_delay + RETRY_TIMEOUT;
         self.status = match self.reply {
             Reply::Receipt(_) if access.has_quorum && is_late => Status::Failed,
             Reply::Receipt(height) => Status::Committed(height),

@@ -10,6 +10,7 @@ use curlew_testnet::Testnet;
 use curlew_types::{Certificate, Hash, Height, NodeIndex, NodeSet, OperatorKey, View};
 use parking_lot::Mutex;
 use tempfile::TempDir;
+use tokio::sync::Semaphore;
 
 use super::SETUP_TIMEOUT;
 use super::affinity::Cpus;
@@ -24,6 +25,9 @@ use crate::workload::{TABLE_FILE, TRACE_FILE};
 
 /// The history keeps every update of the watched prefixes: about this much of the workload files.
 const WATCHED_WORKLOAD_BYTES: u64 = 32 << 20;
+/// An operator's large requests wait while so many of their updates lack a receipt, as a bulk
+/// writer's do. That allows 200,000 updates/s at a latency of 1.2 s.
+const BULK_WINDOW_UPDATE_COUNT: usize = 240_000;
 
 pub struct Run {
     pub testnet: Testnet,
@@ -35,6 +39,8 @@ pub struct Run {
     /// Asks for statuses, without the proxy.
     pub monitor: Client,
     pub operator_keys: Vec<OperatorKey>,
+    /// By operator. A permit is one update of a large request.
+    pub bulk_windows: Vec<Semaphore>,
     pub programs: Programs,
     pub cpus: Cpus,
     pub timeline: Mutex<Timeline>,
@@ -67,10 +73,13 @@ impl Run {
         curlew_server::raise_descriptor_limit()?;
         let directory = tempfile::tempdir()?;
         let regions = 0..testnet.get_cluster().get_region_count();
+        let operator_keys = testnet.load_operator_keys()?;
+        let build_window = |_| Semaphore::new(BULK_WINDOW_UPDATE_COUNT);
         Ok(Self {
             writers: Writers::new(&testnet)?,
             monitor: Client::from_config(&testnet.get_direct_client_config(0), None)?,
-            operator_keys: testnet.load_operator_keys()?,
+            bulk_windows: operator_keys.iter().map(build_window).collect(),
+            operator_keys,
             programs: Programs::new(None)?,
             cpus: Cpus::new(0)?,
             timeline: Mutex::new(Timeline::new(&testnet)),

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use curlew_client::{Client, Error};
 use curlew_node::Subject;
 use curlew_table::{Entry, Prefix, Record, Table};
-use curlew_types::{Height, OperatorId, WireRequest};
+use curlew_types::{Height, MAX_REQUEST_UPDATE_COUNT, OperatorId, WireRequest};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
@@ -263,6 +263,16 @@ async fn play_request(
     } = request;
     let (scheduled_at, update_count) = (start + time, changes.len() as u64);
     let lateness = scheduled_at.elapsed();
+    let (mut _permit, mut pacing_delay) = (None, Duration::ZERO);
+    if changes.len() > MAX_INLINE_UPDATE_COUNT {
+        let window = &run.bulk_windows[operator as usize];
+        _permit = Some(
+            window
+                .acquire_many(changes.len().min(MAX_REQUEST_UPDATE_COUNT) as u32)
+                .await?,
+        );
+        pacing_delay = scheduled_at.elapsed() - lateness;
+    }
     let client = run.writers.get_client(region, operator);
     let request = sign_changes(&run, client, operator, changes)?;
     let sample = Subject::sample_request(request.get_id());
@@ -283,7 +293,7 @@ async fn play_request(
         }
         !retries.retry_without_quorum
     };
-    let deadline = scheduled_at + RETRY_TIMEOUT;
+    let deadline = scheduled_at + pacing_delay + RETRY_TIMEOUT;
     let result = submit_with_retries(
         &run,
         client,
@@ -307,6 +317,7 @@ async fn play_request(
         scheduled_at: time,
         finished_at,
         lateness,
+        pacing_delay,
         region,
         operator,
         update_count,

@@ -1,5 +1,10 @@
 //! Code generated from `proto/curlew/v1`. Curlew objects travel as their canonical bytes.
 
+use std::ops::Range;
+use std::time::Duration;
+
+use curlew_types::DELTA;
+
 tonic::include_proto!("curlew.v1");
 
 /// Encoded `FileDescriptorSet` of the whole API, for gRPC reflection.
@@ -19,6 +24,11 @@ pub const MAX_DELTA_RECORD_COUNT: usize = 2_000_000;
 pub const MAX_MESSAGE_REQUEST_COUNT: usize = 128;
 /// Requests or proofs share a stream message up to this size.
 const MAX_SHARED_MESSAGE_BYTES: usize = 256 << 10;
+
+/// Every Δ, a node sends an empty response on each stream that has an unanswered request of this
+/// age, which is that of a first hedge, and has had no response for [`KEEP_ALIVE_INTERVAL`].
+pub const KEEP_ALIVE_AGES: Range<Duration> = DELTA.saturating_mul(3)..DELTA.saturating_mul(6);
+pub const KEEP_ALIVE_INTERVAL: Duration = DELTA.saturating_mul(3).checked_div(2).unwrap();
 
 /// Groups `items` into the contents of stream messages, in their order.
 pub fn split_into_messages(

@@ -232,13 +232,14 @@ impl PeerSelector {
     }
 
     pub fn record_latency(&mut self, peer: usize, latency: Duration, now: Duration) {
-        let peer = &mut self.peers[peer];
-        add_sample(&mut peer.latency, latency, now);
-        add_sample(
-            &mut self.cluster_latency,
-            latency.saturating_sub(peer.round_trip),
-            now,
-        );
+        self.record_peer_latency(peer, latency, now);
+        let latency = latency.saturating_sub(self.get_round_trip(peer));
+        add_sample(&mut self.cluster_latency, latency, now);
+    }
+
+    /// Like [`Self::record_latency`], for a `latency` that `peer` alone may have caused.
+    pub fn record_peer_latency(&mut self, peer: usize, latency: Duration, now: Duration) {
+        add_sample(&mut self.peers[peer].latency, latency, now);
     }
 
     /// Ranks `peer` behind those that answer in time, until its next sample.

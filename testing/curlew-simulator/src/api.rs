@@ -15,6 +15,8 @@ pub(super) type StreamId = u64;
 
 pub(super) enum ApiOutput {
     Handshake(StreamId),
+    /// The node looks for streams that need a keep-alive.
+    KeepAlive(ProcessIndex),
     Response {
         process: ProcessIndex,
         request_id: RequestId,

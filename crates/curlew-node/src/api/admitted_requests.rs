@@ -1,9 +1,10 @@
 //! The requests that this node has given to the protocol, and the calls that wait for them.
 
 use std::collections::hash_map::Entry;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use curlew_protocol::{Admission, AdmissionPermit};
+use curlew_rpc::proto::KEEP_ALIVE_AGES;
 use curlew_types::{DELTA, OperatorId, RequestId, WireRequest};
 use foldhash::HashMap;
 
@@ -132,6 +133,15 @@ impl AdmittedRequests {
             waiters.extend(candidates.map(|candidate| (candidate.waiter, candidate.request)));
         }
         waiters
+    }
+
+    pub fn send_keep_alives(&self, now: Instant) {
+        let candidates = (self.requests.values()).flat_map(|admitted| &admitted.candidates);
+        for Candidate { waiter, .. } in candidates {
+            if KEEP_ALIVE_AGES.contains(&(now - waiter.received_at)) {
+                waiter.responder.send_keep_alive(now);
+            }
+        }
     }
 
     pub fn list_expired(&self, now: Duration) -> Vec<RequestId> {

@@ -366,6 +366,7 @@ impl Ingress {
             let load = self.shared.get_status().protocol.load;
             let (mut admitted, now) = (self.admitted.lock(), self.shared.clock.get_now().monotonic);
             admitted.admission.set_load(load);
+            admitted.send_keep_alives(Instant::now());
             let expired = admitted.list_expired(now);
             drop(admitted);
             let reason = format!("the request was not decided within {REPLY_TIMEOUT:?}");

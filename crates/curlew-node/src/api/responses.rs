@@ -4,9 +4,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
-use curlew_rpc::proto::{SubmitStreamResponse, TaggedBytes, TaggedRefusal, split_into_messages};
+use curlew_rpc::proto::{
+    KEEP_ALIVE_INTERVAL, SubmitStreamResponse, TaggedBytes, TaggedRefusal, split_into_messages,
+};
 use curlew_server::{Caller, Charge, ConnectionId, ViewPublisher};
 use curlew_types::{View, WireRequest, prefetch_requests};
+use parking_lot::Mutex;
 use prost::Message;
 use tokio::sync::mpsc;
 use tonic::{Code, Status};
@@ -28,16 +31,22 @@ struct ResponseQueue {
     sender: mpsc::UnboundedSender<QueuedResponse>,
     caller: Arc<dyn Caller>,
     has_failed: AtomicBool,
+    /// When a stream's last response was queued. `None` for a unary call.
+    responded_at: Option<Mutex<Instant>>,
 }
 
 impl Responder {
-    pub fn new(caller: Arc<dyn Caller>) -> (Self, mpsc::UnboundedReceiver<QueuedResponse>) {
+    pub fn new(
+        caller: Arc<dyn Caller>,
+        is_stream: bool,
+    ) -> (Self, mpsc::UnboundedReceiver<QueuedResponse>) {
         let (sender, receiver) = mpsc::unbounded_channel();
         let has_failed = AtomicBool::new(false);
         let queue = ResponseQueue {
             sender,
             caller,
             has_failed,
+            responded_at: is_stream.then(|| Mutex::new(Instant::now())),
         };
         (Self(Arc::new(queue)), receiver)
     }
@@ -51,10 +60,22 @@ impl Responder {
     }
 
     pub fn send_response(&self, response: SubmitStreamResponse) {
+        if let Some(responded_at) = &self.0.responded_at {
+            *responded_at.lock() = Instant::now();
+        }
         let byte_count = response.encoded_len() + RESPONSE_OVERHEAD_BYTES;
         match self.0.caller.charge_response(byte_count) {
             Ok(charge) => _ = self.0.sender.send(Ok((response, charge))),
             Err(status) => self.fail_call(status),
+        }
+    }
+
+    /// Shows a stream's client that this node is running, unless a recent response has done that.
+    pub fn send_keep_alive(&self, now: Instant) {
+        if (self.0.responded_at.as_ref())
+            .is_some_and(|time| now >= *time.lock() + KEEP_ALIVE_INTERVAL)
+        {
+            self.send_response(SubmitStreamResponse::default());
         }
     }
 
@@ -207,12 +228,23 @@ pub(super) mod tests {
     }
 
     pub(in crate::api) fn build_closed_responder() -> Responder {
-        Responder::new(Arc::new(ExhaustedCaller)).0
+        Responder::new(Arc::new(ExhaustedCaller), true).0
+    }
+
+    #[test]
+    fn send_keep_alive_only_on_stream_without_recent_response() {
+        for (is_stream, interval_count, expected) in [(true, 0, 0), (true, 1, 1), (false, 1, 0)] {
+            let started_at = Instant::now();
+            let (responder, responses) = Responder::new(Arc::new(ExhaustedCaller), is_stream);
+            let now = [started_at, Instant::now() + KEEP_ALIVE_INTERVAL][interval_count];
+            responder.send_keep_alive(now);
+            assert_eq!(responses.len(), expected);
+        }
     }
 
     #[test]
     fn fail_call_once_at_limit_of_unsent_responses() {
-        let (responder, mut responses) = Responder::new(Arc::new(ExhaustedCaller));
+        let (responder, mut responses) = Responder::new(Arc::new(ExhaustedCaller), true);
         for _ in 0..2 {
             responder.send_response(SubmitStreamResponse::default());
         }

@@ -84,7 +84,7 @@ async fn submit_request(
     request: SubmitRequest,
 ) -> Result<tonic::Response<SubmitResponse>, Status> {
     let connection = caller.get_connection_id();
-    let (responder, mut responses) = Responder::new(caller);
+    let (responder, mut responses) = Responder::new(caller, false);
     ingress.borrow().submit_requests(
         connection,
         Submission {
@@ -128,7 +128,7 @@ async fn start_stream(
     Extension(caller): Extension<Arc<dyn Caller>>,
     body: axum::body::Body,
 ) -> Response<Body> {
-    let (responder, mut responses) = Responder::new(caller);
+    let (responder, mut responses) = Responder::new(caller, true);
     responder.send_response(SubmitStreamResponse::default());
     ingress.mark_unchanged();
     let (current, mut last_certificate) = (ingress.clone(), Bytes::new());

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use curlew_client::dispatch::Tag;
 use curlew_protocol::Refusal;
-use curlew_types::{NodeIndex, NodeSet, Request, RequestId, View};
+use curlew_rpc::proto::{KEEP_ALIVE_AGES, KEEP_ALIVE_INTERVAL};
+use curlew_types::{DELTA, NodeIndex, NodeSet, Request, RequestId, View};
 
 use super::timers::Timers;
 use crate::Simulator;
@@ -41,6 +42,7 @@ struct Stream {
     unsent: Option<Vec<Packet>>,
     /// The packets that a cut holds up.
     blocked: VecDeque<Packet>,
+    responded_at: Duration,
 }
 
 enum Timer {
@@ -60,7 +62,7 @@ pub struct Streams {
     streams: BTreeMap<StreamId, Stream>,
     pub opened_count: u64,
     pub refusal_count: u64,
-    /// The nodes that accept streams, and ignore their requests.
+    /// The nodes that accept streams, and answer their requests only with keep-alives.
     pub silent_nodes: NodeSet,
     timers: Timers<(StreamId, Timer)>,
     /// The requests that each node has not answered.
@@ -70,6 +72,7 @@ pub struct Streams {
     /// The message count and the requests that have reached each node in this step. It verifies them as one batch.
     calls: BTreeMap<NodeIndex, (usize, Vec<Request>)>,
     events: Vec<(usize, StreamId, StreamEvent)>,
+    next_keep_alive_at: Duration,
 }
 
 impl Streams {
@@ -87,6 +90,7 @@ impl Streams {
             node,
             unsent: Some(vec![Packet::Requests(Vec::new())]),
             blocked: VecDeque::new(),
+            responded_at: simulator.now,
         };
         let (id, now) = (self.opened_count, simulator.now);
         self.streams.insert(id, stream);
@@ -130,9 +134,11 @@ impl Streams {
         id: StreamId,
         results: Vec<(Tag, Result<View, Refusal>)>,
     ) {
-        if let Some(running) =
-            (self.streams.get(&id)).and_then(|stream| simulator.get_running(stream.node))
+        let now = simulator.now;
+        if let Some(stream) = self.streams.get_mut(&id)
+            && let Some(running) = simulator.get_running(stream.node)
         {
+            stream.responded_at = now;
             let credit = running.admission.get_credit();
             self.send_packet(
                 simulator,
@@ -149,6 +155,13 @@ impl Streams {
     ) -> Vec<(usize, StreamId, StreamEvent)> {
         self.send_api_outputs(simulator);
         self.reset_streams_of_stopped_nodes(simulator);
+        if simulator.now >= self.next_keep_alive_at {
+            self.next_keep_alive_at = simulator.now + DELTA;
+            for node in simulator.get_all_processes().iter() {
+                let task = Task::Respond(vec![ApiOutput::KeepAlive(node)]);
+                simulator.schedule_task(node, Duration::ZERO, task);
+            }
+        }
         for (id, timer) in self.timers.take_due(simulator.now) {
             self.handle_timer(simulator, id, timer);
         }
@@ -160,11 +173,13 @@ impl Streams {
 
     fn send_api_outputs(&mut self, simulator: &mut Simulator) {
         let mut results: BTreeMap<StreamId, Vec<_>> = BTreeMap::new();
+        let (mut keep_alive_nodes, now) = (NodeSet::default(), simulator.now);
         for output in simulator.take_api_outputs() {
             match output {
                 ApiOutput::Handshake(id) => {
                     self.send_packet(simulator, id, Packet::ToClient(StreamEvent::Connected))
                 }
+                ApiOutput::KeepAlive(node) => _ = keep_alive_nodes.insert(node),
                 ApiOutput::Response {
                     process,
                     request_id,
@@ -173,6 +188,21 @@ impl Streams {
                     let waiters = self.waiters.remove(&(process, request_id));
                     for (id, tag) in waiters.into_iter().flat_map(|waiters| waiters.submissions) {
                         results.entry(id).or_default().push((tag, result.clone()));
+                    }
+                }
+            }
+        }
+        if !keep_alive_nodes.is_empty() {
+            for ((node, _), waiters) in &self.waiters {
+                if keep_alive_nodes.contains(*node)
+                    && KEEP_ALIVE_AGES.contains(&(now - waiters.received_at))
+                {
+                    for (id, _) in &waiters.submissions {
+                        let is_due =
+                            |stream: &Stream| now >= stream.responded_at + KEEP_ALIVE_INTERVAL;
+                        if self.streams.get(id).is_some_and(is_due) {
+                            results.entry(*id).or_default();
+                        }
                     }
                 }
             }
@@ -262,7 +292,6 @@ impl Streams {
                 Packet::Requests(requests) if requests.is_empty() => {
                     self.send_response(simulator, id, Vec::new())
                 }
-                Packet::Requests(_) if self.silent_nodes.contains(node) => {}
                 Packet::Requests(requests) => {
                     let (message_count, calls) = self.calls.entry(node).or_default();
                     *message_count += 1;
@@ -274,7 +303,7 @@ impl Streams {
                                 submissions: Vec::new(),
                             });
                         waiters.submissions.push((id, tag));
-                        calls.push(request);
+                        calls.extend((!self.silent_nodes.contains(node)).then_some(request));
                     }
                 }
             }

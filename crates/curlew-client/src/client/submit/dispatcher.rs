@@ -166,6 +166,7 @@ impl Dispatcher {
         now: Instant,
     ) {
         let state = &mut self.set.streams[index].state;
+        state.responded_at = Some(now);
         if state.credit.replace(credit).is_none() {
             self.requests.mark_all_ready();
         }
@@ -213,8 +214,7 @@ impl Dispatcher {
         }
         *proven_sent_at = attempt.sent_at.max(*proven_sent_at);
         let was_outage = self.set.selector.are_all_failing();
-        let is_late =
-            (self.set).record_receipt(index, &attempt, is_applied, pending.is_some(), now);
+        let is_late = (self.set).record_receipt(index, &attempt, is_applied, pending.as_ref(), now);
         let Some(pending) = pending else { return };
         if was_outage {
             self.requests.mark_all_ready();
@@ -222,7 +222,7 @@ impl Dispatcher {
         let cost = attempt.request.get_cost();
         self.set.streams[index].forwarded_at.take_if(|_| !is_late);
         if is_late {
-            if attempt.is_first && !pending.is_hedged && !attempt.is_lost {
+            if attempt.is_first && pending.hedged_at.is_none() && !attempt.is_lost {
                 self.set.streams[index].forwarded_at = Some(now);
             }
             self.backlog_budget += cost / BACKLOG_DIVISOR;
@@ -232,7 +232,8 @@ impl Dispatcher {
         }
         // On a slow link, only a timely copy of the same request proves that its first node is slow.
         let is_transferring = self.is_transferring(attempt.sent_at, now);
-        if !(is_transferring && is_late) {
+        // A stream that is late itself shows that the cluster delays some requests more than others.
+        if !(is_transferring && is_late || self.set.is_late(index, now)) {
             let is_whole_commit = is_applied && attempt.is_first && !is_transferring;
             (self.set).start_loss_timers(index, tag, &attempt, is_whole_commit, now);
         }
@@ -346,7 +347,7 @@ impl Dispatcher {
                 && failure.kind != FailureKind::Overloaded
                 && !self.set.selector.are_all_failing())
         {
-            let targets = self.select_targets(tag, 2, now);
+            let targets = self.select_targets(tag, 2, |_| true, now);
             self.send_copies(tag, &targets, now);
             self.confirm_denial(tag, now);
         }
@@ -424,6 +425,9 @@ impl Dispatcher {
             pending.is_limited(),
             now,
         ) && !self.has_tried(index, tag)
+            && (pending.hedge_at.is_none()
+                || self.set.is_uncongested(index, now)
+                || !self.set.is_holding(tag))
     }
 
     /// Whether the node of stream `index` holds the request with `tag`, or has denied it.
@@ -434,19 +438,21 @@ impl Dispatcher {
     }
 
     /// Returns up to `max_count` streams for copies: the best ones in regions that have not had the request.
-    fn select_targets(&self, tag: Tag, max_count: usize, now: Instant) -> Vec<StreamIndex> {
+    fn select_targets(
+        &self,
+        tag: Tag,
+        max_count: usize,
+        is_eligible: impl Fn(StreamIndex) -> bool,
+        now: Instant,
+    ) -> Vec<StreamIndex> {
         let (set, pending) = (&self.set, &self.requests.requests[&tag]);
         let (holders, mut targets): (Vec<_>, Vec<_>) = (set.selector.rank_peers().into_iter())
             .partition(|&index| {
                 self.has_tried(index, tag) || pending.has_failed_at(set.streams[index].node)
             });
         targets.retain(|&index| {
-            set.may_send(
-                index,
-                pending.request.get_author(),
-                set.is_overloaded(index),
-                now,
-            )
+            let operator = pending.request.get_author();
+            is_eligible(index) && set.may_send(index, operator, set.is_overloaded(index), now)
         });
         let mut regions = Vec::from_iter(holders.iter().map(|&index| set.get_region(index)));
         let mut ranked = Vec::from_iter(targets.into_iter().map(|index| {
@@ -562,7 +568,7 @@ impl Dispatcher {
         let (mut due_tags, mut next_at) = (Vec::new(), None::<Instant>);
         for (&tag, pending) in &mut self.requests.requests {
             pending.deadline = pending.get_deadline(self.progress_at);
-            let margin = margin * u32::from(!pending.is_hedged);
+            let margin = margin * u32::from(pending.hedged_at.is_none());
             let hedge_at = pending
                 .hedge_at
                 .map_or(pending.deadline, |time| time + margin);
@@ -603,6 +609,11 @@ impl Dispatcher {
     fn hedge_request(&mut self, tag: Tag, is_oldest: bool, now: Instant) -> Option<()> {
         let (pending, started_at) = (&self.requests.requests[&tag], self.set.started_at);
         let (cost, elapsed) = (pending.request.get_cost(), now - started_at);
+        // In a stall all nodes respond, and a few copies suffice to show that it is none.
+        let is_acknowledged = self.set.is_acknowledged(tag, now);
+        if is_acknowledged && !is_oldest {
+            return None;
+        }
         // On a slow link, one copy per transfer is free.
         let may_be_free = is_oldest
             && !(self.hedge_budget.free_copy_at)
@@ -611,20 +622,30 @@ impl Dispatcher {
             return None;
         }
         let tried = (0..self.set.streams.len()).filter(|&index| self.has_tried(index, tag));
-        let max_count = if pending.is_hedged || tried.count() > 1 {
+        let max_count = if pending.hedged_at.is_some() || tried.count() > 1 {
             REPEATED_HEDGE_STREAM_COUNT
         } else {
             1
         };
-        let targets = self.select_targets(tag, max_count, now);
+        let is_eligible = |index: StreamIndex| {
+            let stream = &self.set.streams[index];
+            let is_untested = is_acknowledged
+                && pending.hedged_at.is_some()
+                && stream.proven_sent_at < pending.submitted_at;
+            stream.state.attempts.is_empty()
+                || (self.set.is_uncongested(index, now) && !is_untested)
+        };
+        let targets = self.select_targets(tag, max_count, is_eligible, now);
         let first = *targets.first()?;
         if (self.hedge_budget).try_spend(targets.len(), cost, may_be_free, elapsed) {
             self.send_copies(tag, &targets, now);
             let timer_start = self.set.streams[first].state.attempts[&tag].started_at;
             let pending = self.requests.get_mut(tag)?;
-            pending.hedge_at =
-                Some(timer_start + HEDGE_TIMEOUT + self.set.selector.get_round_trip(first));
-            pending.is_hedged = true;
+            if targets.len() == max_count || !is_acknowledged {
+                pending.hedge_at =
+                    Some(timer_start + HEDGE_TIMEOUT + self.set.selector.get_round_trip(first));
+            }
+            pending.hedged_at.get_or_insert(now);
         }
         Some(())
     }

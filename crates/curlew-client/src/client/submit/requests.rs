@@ -28,7 +28,8 @@ pub struct PendingRequest {
     version: u64,
     /// Set by the first transmission. The first hedge also waits for the selector's margin.
     pub hedge_at: Option<Instant>,
-    pub is_hedged: bool,
+    /// The time of the first hedge.
+    pub hedged_at: Option<Instant>,
     /// A node has refused the request as overloaded.
     pub is_retry: bool,
     /// The streams for whose answer the request waits.
@@ -99,7 +100,7 @@ impl PendingRequests {
             deadline,
             max_deadline: deadline + self.max_transfer_delay,
             hedge_at: None,
-            is_hedged: false,
+            hedged_at: None,
             is_retry: false,
             holder_count: 0,
             is_queued: false,

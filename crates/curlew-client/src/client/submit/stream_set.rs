@@ -11,10 +11,11 @@ use rand::{Rng, RngExt, SeedableRng};
 use tokio::time::Instant;
 
 use super::Tag;
+use super::requests::PendingRequest;
 use super::stream_state::{Attempt, StreamState};
 use super::timeouts::{
-    CONNECT_INTERVAL, FIRST_CONNECT_INTERVAL, HEDGE_TIMEOUT, HISTORY_INTERVAL, PROMISED_LATENCY,
-    SWEEP_INTERVAL,
+    CONNECT_INTERVAL, FIRST_CONNECT_INTERVAL, HEDGE_TIMEOUT, HISTORY_INTERVAL, MIN_COMMIT_LATENCY,
+    PROMISED_LATENCY, SWEEP_INTERVAL,
 };
 use crate::Connector;
 use crate::client::placement::{MAX_CONNECTION_COUNT, estimate_round_trip, take_next_node};
@@ -176,6 +177,14 @@ impl StreamSet {
         (self.streams.iter()).any(|stream| stream.state.attempts.contains_key(&tag))
     }
 
+    /// Whether a node that responds holds the request with `tag`, and none has lost it.
+    pub fn is_acknowledged(&self, tag: Tag, now: Instant) -> bool {
+        let mut holders = (self.streams.iter())
+            .filter_map(|Stream { state, .. }| Some((state, state.attempts.get(&tag)?)));
+        holders.clone().all(|(_, attempt)| !attempt.is_lost)
+            && holders.any(|(state, _)| state.is_responsive(now))
+    }
+
     /// Returns the stream that the next request should probe, since it may be faster than the best.
     pub fn select_challenger(&mut self, operator: Author, now: Instant) -> Option<StreamIndex> {
         let is_eligible = |index: usize| {
@@ -204,15 +213,21 @@ impl StreamSet {
         Some(index)
     }
 
-    /// Returns whether the receipt is late. One that `has_won` has ended its request.
+    /// Whether the stream's node has capacity for a request that another node may still get decided.
+    pub fn is_uncongested(&self, index: StreamIndex, now: Instant) -> bool {
+        !self.is_late(index, now) && !self.is_overloaded(index)
+    }
+
+    /// Returns whether the receipt is late. `pending` is the request that it ends, if it is the first.
     pub fn record_receipt(
         &mut self,
         index: StreamIndex,
         attempt: &Attempt,
         is_applied: bool,
-        has_won: bool,
+        pending: Option<&PendingRequest>,
         now: Instant,
     ) -> bool {
+        let has_won = pending.is_some();
         let (stream, selector) = (&mut self.streams[index], &mut self.selector);
         let latency = now - attempt.started_at;
         let is_late = latency > HEDGE_TIMEOUT + selector.get_round_trip(index);
@@ -221,7 +236,13 @@ impl StreamSet {
         // The answer to a copy shows that a failing node works, but not how fast it is.
         let is_sample = attempt.is_first || (has_won && !selector.is_failing(index));
         if is_sample && is_applied && attempt.sent_at >= stream.failed_at {
-            selector.record_latency(index, latency, now - self.started_at);
+            // Karn's rule: a node that forwards nothing still answers once a copy has committed.
+            let hedged_at = pending.map_or(Some(attempt.sent_at), |pending| pending.hedged_at);
+            if attempt.is_first && hedged_at.is_some_and(|time| now >= time + MIN_COMMIT_LATENCY) {
+                selector.record_peer_latency(index, latency, now - self.started_at);
+            } else {
+                selector.record_latency(index, latency, now - self.started_at);
+            }
             self.searching_since
                 .take_if(|time| attempt.sent_at >= *time);
         }

@@ -7,7 +7,7 @@ use foldhash::HashMap;
 use tokio::time::Instant;
 
 use super::Tag;
-use super::timeouts::OVERLOAD_PAUSE;
+use super::timeouts::{OVERLOAD_PAUSE, SILENCE_TIMEOUT};
 
 /// The credit before a node's first response: 100 requests of one update.
 const INITIAL_CREDIT: usize = 1100;
@@ -47,6 +47,7 @@ pub struct StreamState {
     loss_timer: Option<(Instant, Instant)>,
     pub credit: Option<usize>,
     pub is_draining: bool,
+    pub responded_at: Option<Instant>,
 }
 
 impl StreamState {
@@ -60,6 +61,10 @@ impl StreamState {
                 state.cost < self.credit.unwrap_or(INITIAL_CREDIT).max(1)
                     && (state.window).is_none_or(|(limit, end)| state.cost < limit && now >= end)
             })
+    }
+
+    pub fn is_responsive(&self, now: Instant) -> bool {
+        (self.responded_at).is_some_and(|time| now < time + SILENCE_TIMEOUT)
     }
 
     /// Limits `operator` to its cost in flight, or pauses it if that is 0.

@@ -89,6 +89,22 @@ impl Transmission {
     }
 }
 
+#[derive(Clone, Copy)]
+struct Options {
+    timeout: Duration,
+    /// Each node with an unanswered request sends responses all the time, also one that ignores it.
+    has_keep_alives: bool,
+}
+
+const DEFAULTS: Options = Options {
+    timeout: SUBMIT_TIMEOUT,
+    has_keep_alives: false,
+};
+const KEEP_ALIVES: Options = Options {
+    has_keep_alives: true,
+    ..DEFAULTS
+};
+
 #[derive(Default)]
 struct Run {
     name: String,
@@ -110,29 +126,25 @@ impl Run {
         duration_ms: u64,
         react: impl Fn(Transmission) -> Reaction,
     ) -> Self {
-        Self::simulate_with_timeout(
-            cluster_index,
-            seed,
-            rate,
-            duration_ms,
-            SUBMIT_TIMEOUT,
-            react,
-        )
+        Self::simulate_with(cluster_index, seed, rate, duration_ms, DEFAULTS, react)
     }
 
-    fn simulate_with_timeout(
+    fn simulate_with(
         cluster_index: usize,
         seed: u64,
         rate: u64,
         duration_ms: u64,
-        timeout: Duration,
+        options: Options,
         react: impl Fn(Transmission) -> Reaction,
     ) -> Self {
         let ((connector, request), start) = (&CLUSTERS[cluster_index], Instant::now());
         let mut dispatcher =
             Dispatcher::new(connector.clone(), &mut StdRng::seed_from_u64(seed), start);
         let mut run = Self {
-            name: format!("cluster_index {cluster_index}, seed {seed}, rate {rate}"),
+            name: format!(
+                "cluster_index {cluster_index}, seed {seed}, rate {rate}, has_keep_alives {}",
+                options.has_keep_alives
+            ),
             ..Self::default()
         };
         // An event without a reaction completes the handshakes.
@@ -147,7 +159,7 @@ impl Run {
                 dispatcher.submit_request(
                     run.submitted_ms.len() as Tag,
                     request.clone(),
-                    now + timeout,
+                    now + options.timeout,
                     now,
                 );
                 run.submitted_ms.push(time_ms);
@@ -181,6 +193,11 @@ impl Run {
                         dispatcher.handle_receipt(index, tag, true, height, now);
                         run.results.entry(tag).or_insert((time_ms, Ok(*node)));
                     }
+                }
+            }
+            for (&index, &(ready_ms, open_count, _)) in &streams {
+                if options.has_keep_alives && open_count > 0 && time_ms >= ready_ms {
+                    dispatcher.handle_credit(index, 24_750, false, now);
                 }
             }
             let mut commands = VecDeque::from(dispatcher.poll_commands(now));
@@ -321,6 +338,14 @@ fn simulate_fault(
     duration_ms: u64,
     react: impl Fn(Transmission) -> Reaction + Copy,
 ) -> impl Iterator<Item = (Run, u64)> {
+    simulate_fault_with(duration_ms, DEFAULTS, react)
+}
+
+fn simulate_fault_with(
+    duration_ms: u64,
+    options: Options,
+    react: impl Fn(Transmission) -> Reaction + Copy,
+) -> impl Iterator<Item = (Run, u64)> {
     let react = move |sent: Transmission| {
         if sent.time_ms < FAULT_MS {
             Commit(0)
@@ -331,7 +356,7 @@ fn simulate_fault(
     (0..240).map(move |seed| {
         let rate = if seed % 24 < 4 { 500 } else { 20 };
         (
-            Run::simulate(seed as usize % 2, seed, rate, duration_ms, react),
+            Run::simulate_with(seed as usize % 2, seed, rate, duration_ms, options, react),
             rate,
         )
     })
@@ -567,7 +592,8 @@ fn check_attacks(indexes: &[usize], [max_ms, later_p99_ms]: [u64; 2]) {
                 Commit(0)
             }
         };
-        for (mut run, _) in simulate_fault(34_000, react) {
+        let simulate = |options| simulate_fault_with(34_000, options, react);
+        for (mut run, _) in [DEFAULTS, KEEP_ALIVES].into_iter().flat_map(simulate) {
             run.name += &format!(", attack {index}");
             run.check_latency(0..34_000, 100, max_ms);
             run.check_latency(FAULT_MS + 10_000..34_000, 99, later_p99_ms);
@@ -582,7 +608,8 @@ fn keep_promise_when_faulty_nodes_imitate_slow_cluster() {
         0 | 1 => Commit(200),
         _ => Commit(0),
     };
-    for (run, _) in simulate_fault(12_000, react) {
+    let simulate = |options| simulate_fault_with(12_000, options, react);
+    for (run, _) in [DEFAULTS, KEEP_ALIVES].into_iter().flat_map(simulate) {
         run.check_latency(0..12_000, 100, 2000);
     }
 }
@@ -597,6 +624,32 @@ fn return_home_after_each_stall_of_the_cluster() {
             run.check_latency(23_500..24_000, 100, 230);
             run.check_extra_transmissions(5 * (2 * rate + 40));
         }
+    }
+}
+
+#[test]
+fn send_few_copies_to_stalled_nodes_that_respond() {
+    for stall_ms in [500_u64, 900, 1500] {
+        let end_ms = FAULT_MS + stall_ms;
+        let react = |sent: Transmission| Commit(end_ms.saturating_sub(sent.time_ms));
+        for (run, _) in simulate_fault_with(8000, KEEP_ALIVES, react) {
+            run.check_latency(0..8000, 100, stall_ms + 500);
+            run.check_extra_transmissions(7);
+        }
+    }
+}
+
+#[test]
+fn keep_promise_to_rare_requests_beside_censoring_nodes() {
+    // Their receipts follow the copies, and must not count as those of a slow cluster.
+    let react = |sent: Transmission| match sent.node % 8 {
+        0..3 if sent.time_ms >= FAULT_MS && sample_below(4, [sent.tag, 0, 0]) > 0 => Censor,
+        _ => Commit(0),
+    };
+    for seed in 0..240 {
+        let rate = 1 + seed / 2 % 4;
+        let run = Run::simulate_with(seed as usize % 2, seed, rate, 20_000, KEEP_ALIVES, react);
+        run.check_latency(0..20_000, 100, 2000);
     }
 }
 
@@ -929,12 +982,15 @@ fn end_request_once_all_streams_are_unavailable_for_promised_latency() {
 #[test]
 fn commit_through_any_single_working_region_before_short_deadline() {
     for (cluster_index, region, seed) in (0..320).map(|seed| (seed % 2, seed / 2 % 8, seed)) {
-        let timeout = Duration::from_millis(1800);
+        let options = Options {
+            timeout: Duration::from_millis(1800),
+            ..DEFAULTS
+        };
         let react = |sent: Transmission| match usize::from(sent.node) % 8 == region {
             true => Commit(0),
             false => Refuse(FailureKind::Unavailable, 0),
         };
-        Run::simulate_with_timeout(cluster_index, seed as u64, 1, 1, timeout, react).check_latency(
+        Run::simulate_with(cluster_index, seed as u64, 1, 1, options, react).check_latency(
             0..1,
             100,
             1800,

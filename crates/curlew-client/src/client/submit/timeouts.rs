@@ -6,6 +6,10 @@ use curlew_types::{DELTA, WireRequest};
 
 /// A request is late on a stream after at least this long, plus the stream's round trip.
 pub const HEDGE_TIMEOUT: Duration = DELTA.saturating_mul(4);
+/// A node that holds late requests sends a response at least this often, unless it has stopped.
+pub const SILENCE_TIMEOUT: Duration = DELTA.saturating_mul(3);
+/// No request commits sooner, so a more recent copy cannot have caused a receipt.
+pub const MIN_COMMIT_LATENCY: Duration = DELTA.saturating_mul(2);
 /// Late and queued requests are handled together, at most once per this interval.
 pub const SWEEP_INTERVAL: Duration = DELTA.checked_div(2).unwrap();
 /// An operator's pause on a stream whose node has admitted none of its requests.

@@ -247,6 +247,15 @@ impl BatchStore {
         Some(body)
     }
 
+    pub(super) fn has_named_candidate(&mut self) -> bool {
+        while let Some(id) = self.verification_queues[0].front()
+            && !self.is_unverified(id)
+        {
+            self.verification_queues[0].pop_front();
+        }
+        !self.verification_queues[0].is_empty()
+    }
+
     /// Returns the next body that a proposal names, or else one that was sent ahead of its proposal.
     pub(super) fn take_unverified(&mut self) -> Option<(Origin, BatchBody)> {
         loop {

@@ -443,6 +443,7 @@ The [known issues](../docs/known-issues.md) list those that are still open.
 - [937](937-calls-to-nodes-with-rotated-keys.md) A forced recovery called nodes whose keys an ordinary change had rotated
 - [938](938-the-remedy-for-a-tls-mismatch.md) The remedy for a TLS mismatch left out a step
 - [960](960-a-node-of-an-earlier-epoch.md) A node of an earlier epoch counted as a liar (H3)
+- [1521](1521-a-read-error-taken-for-damage.md) A read error was taken for damage
 
 ### The order of writes
 

@@ -34,7 +34,10 @@ pub async fn open_writer(
         result => result,
     }?;
     // A full disk must not stop the archiver here, since it frees space as it runs.
-    if let Err(error) = save_files(&connector.get_history().get_newest(), directory) {
+    if let Err(error) = save_files(
+        &connector.get_history().get_newest(),
+        &*curlew_storage::FileDisk::share(directory),
+    ) {
         tracing::warn!(%error, "cannot repair the archive's cluster files before the next segment");
     }
     Ok(writer)

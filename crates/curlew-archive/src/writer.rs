@@ -99,7 +99,7 @@ impl ArchiveWriter {
         };
         if let Some(segment) = writer.segments.last().cloned() {
             let cluster =
-                ConfigurationHistory::load(cluster.clone(), &writer.disk.get_path("")).get_newest();
+                ConfigurationHistory::load_disk(cluster.clone(), &writer.disk).get_newest();
             match writer.recover_segment(segment, &cluster) {
                 Err(error @ Error::Damaged(_)) => tracing::warn!("{error}"),
                 result => result?,
@@ -242,7 +242,7 @@ impl ArchiveWriter {
         let index = (self.segments.last()).map_or(0, |last| last.index.saturating_add(1));
         let segment = Segment::new(&self.disk, cluster, index, self.view_time);
         let length = self.write_or_free_space(|writer| {
-            save_files(cluster, &writer.disk.get_path(""))?;
+            save_files(cluster, &*writer.disk)?;
             segment.file.replace([std::slice::from_ref(&step)])
         })?;
         self.segments.push(segment.clone());

@@ -4,7 +4,8 @@
 //! process stores every file that it knows, and fetches those that it lacks in both directions.
 
 use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
+use std::fmt;
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -16,7 +17,7 @@ use curlew_rpc::proto::{
 };
 use curlew_rpc::tls::RetiredKey;
 use curlew_rpc::transport::Channel;
-use curlew_storage::files;
+use curlew_storage::{Disk, FileDisk};
 use curlew_types::{Cluster, ClusterFile, Domain, Hash, encode_borsh};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -34,7 +35,6 @@ const STORE_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const FETCH_HEDGE_DELAY: Duration = Duration::from_millis(200);
 
 /// What follows a failure to store a file, instead of an error.
-#[derive(Debug)]
 enum FailurePolicy {
     Retry {
         warning: StorageWarning,
@@ -44,17 +44,23 @@ enum FailurePolicy {
 }
 
 /// The newest epoch that a process has verified. Clones share it.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct ConfigurationHistory {
     newest: watch::Sender<Arc<Cluster>>,
     /// Locked while a file is added.
-    directory: Arc<Mutex<Option<PathBuf>>>,
+    directory: Arc<Mutex<Option<Arc<dyn Disk>>>>,
     failure_policy: Arc<OnceLock<FailurePolicy>>,
     /// Held by the first of concurrent calls of [`Self::fetch_epoch`].
     fetch_turn: Arc<tokio::sync::Mutex<()>>,
     created_at: Instant,
     /// When each epoch was added that is later than those of `created_at`.
     learned_at: Arc<Mutex<BTreeMap<u64, Instant>>>,
+}
+
+impl fmt::Debug for ConfigurationHistory {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.get_newest().fmt(formatter)
+    }
 }
 
 impl ConfigurationHistory {
@@ -73,6 +79,12 @@ impl ConfigurationHistory {
     /// Extends `trusted` with the earlier and later files in `directory`. The history ends at a file
     /// that is missing or invalid, which a later fetch replaces.
     pub fn load(trusted: Cluster, directory: &Path) -> Self {
+        Self::load_disk(trusted, &FileDisk::share(directory))
+    }
+
+    /// Like [`Self::load`].
+    pub fn load_disk(trusted: Cluster, disk: &Arc<dyn Disk>) -> Self {
+        let directory = &**disk;
         let read_previous = |file: &ClusterFile| {
             read_file(directory, file.cluster_id, file.epoch - 1)
                 .filter(|previous| is_predecessor(previous, file))
@@ -90,7 +102,7 @@ impl ConfigurationHistory {
             newest = Arc::new(next);
         }
         let history = Self::new(newest);
-        *history.directory.lock() = Some(directory.to_owned());
+        *history.directory.lock() = Some(disk.clone());
         history
     }
 
@@ -115,7 +127,7 @@ impl ConfigurationHistory {
 
     /// Writes each file of the history that its directory lacks.
     pub fn store_known_files(&self) -> std::io::Result<()> {
-        (self.directory.lock().as_ref()).map_or(Ok(()), |directory| {
+        (self.directory.lock().as_deref()).map_or(Ok(()), |directory| {
             save_files(&self.get_newest(), directory)
         })
     }
@@ -200,7 +212,7 @@ impl ConfigurationHistory {
             else {
                 return Ok(());
             };
-            if let Some(directory) = &*directory
+            if let Some(directory) = directory.as_deref()
                 && let Err(error) = save_added_files(&current, &next, directory)
             {
                 match history.failure_policy.get() {
@@ -325,21 +337,24 @@ impl ClusterFiles for ConfigurationHistory {
 }
 
 /// Writes the files of `cluster`'s epochs that `directory` lacks or holds damaged.
-pub fn save_files(cluster: &Cluster, directory: &Path) -> std::io::Result<()> {
+pub fn save_files(cluster: &Cluster, directory: &dyn Disk) -> std::io::Result<()> {
     save_epochs(cluster.iter_epochs(), directory)
 }
 
 /// Like [`save_files`], but reads no stored file of `current`. Writes pause meanwhile, and a history
 /// can have thousands.
-fn save_added_files(current: &Cluster, next: &Cluster, directory: &Path) -> std::io::Result<()> {
+fn save_added_files(
+    current: &Cluster,
+    next: &Cluster,
+    directory: &dyn Disk,
+) -> std::io::Result<()> {
     let known_epochs = get_oldest_file(current).epoch..=current.get_epoch();
     let is_stored = |cluster: &Cluster| {
-        let paths = get_file_paths(
-            directory,
-            cluster.get_file().cluster_id,
-            cluster.get_epoch(),
-        );
-        known_epochs.contains(&cluster.get_epoch()) && paths.iter().any(|path| path.exists())
+        let names = get_file_names(cluster.get_file().cluster_id, cluster.get_epoch());
+        known_epochs.contains(&cluster.get_epoch())
+            && names
+                .iter()
+                .any(|name| directory.has_file(name).unwrap_or(false))
     };
     save_epochs(
         next.iter_epochs().filter(|cluster| !is_stored(cluster)),
@@ -350,48 +365,48 @@ fn save_added_files(current: &Cluster, next: &Cluster, directory: &Path) -> std:
 /// `epochs` are in descending order.
 fn save_epochs<'a>(
     epochs: impl Iterator<Item = &'a Cluster>,
-    directory: &Path,
+    directory: &dyn Disk,
 ) -> std::io::Result<()> {
-    files::create_directory(directory)?;
+    directory.create_directory()?;
     let is_missing = |cluster: &&Cluster| {
         let file = cluster.get_file();
         read_file(directory, file.cluster_id, file.epoch).as_ref() != Some(file)
     };
     for cluster in Vec::from_iter(epochs.filter(is_missing)).into_iter().rev() {
         let (cluster_id, epoch) = (cluster.get_file().cluster_id, cluster.get_epoch());
-        let [path, _] = get_file_paths(directory, cluster_id, epoch);
-        if let Some((other, text)) = read_toml(&path)
+        let [name, _] = get_file_names(cluster_id, epoch);
+        if let Some(other) = read_toml(directory, &name)
             && other.cluster_id != cluster_id
         {
-            let [_, other_path] = get_file_paths(directory, other.cluster_id, epoch);
-            files::write_atomically(&other_path, text)?;
+            let [_, other_name] = get_file_names(other.cluster_id, epoch);
+            directory.replace_shared_file(&other_name, other.to_toml().as_bytes())?;
         }
-        files::write_atomically(&path, cluster.to_toml())?;
+        directory.replace_shared_file(&name, cluster.to_toml().as_bytes())?;
     }
     Ok(())
 }
 
-/// A file moves to the second path when another cluster's file takes the first.
-fn get_file_paths(directory: &Path, cluster_id: Hash, epoch: u64) -> [PathBuf; 2] {
+/// A file moves to the second name when another cluster's file takes the first.
+fn get_file_names(cluster_id: Hash, epoch: u64) -> [String; 2] {
     [
         format!("epoch-{epoch}.toml"),
         format!("{cluster_id}.epoch-{epoch}.toml"),
     ]
-    .map(|name| directory.join(name))
 }
 
-fn read_toml(path: &Path) -> Option<(ClusterFile, String)> {
-    let text = files::read_text(path).ok()?;
-    Some((ClusterFile::from_toml(&text).ok()?, text))
+fn read_toml(directory: &dyn Disk, name: &str) -> Option<ClusterFile> {
+    let text = String::from_utf8(directory.read_file(name).ok()?).ok()?;
+    ClusterFile::from_toml(text.trim_start_matches('\u{feff}')).ok()
 }
 
 /// The Python client of release 0.4.0 and earlier stored the canonical bytes.
-fn read_file(directory: &Path, cluster_id: Hash, epoch: u64) -> Option<ClusterFile> {
-    let paths = get_file_paths(directory, cluster_id, epoch);
-    let read_borsh =
-        |path: &PathBuf| borsh::from_slice(&std::fs::read(path.with_extension("borsh")).ok()?).ok();
-    (paths.iter().filter_map(|path| Some(read_toml(path)?.0)))
-        .chain(paths.iter().filter_map(read_borsh))
+fn read_file(directory: &dyn Disk, cluster_id: Hash, epoch: u64) -> Option<ClusterFile> {
+    let names = get_file_names(cluster_id, epoch);
+    let read_borsh = |name: &String| {
+        borsh::from_slice(&directory.read_file(&name.replace(".toml", ".borsh")).ok()?).ok()
+    };
+    (names.iter().filter_map(|name| read_toml(directory, name)))
+        .chain(names.iter().filter_map(read_borsh))
         .find(|file| file.cluster_id == cluster_id)
 }
 
@@ -484,20 +499,10 @@ mod tests {
     #[test]
     fn keep_files_of_two_clusters_in_one_directory() {
         let directory = tempfile::tempdir().unwrap();
-        let chains = [(); 2].map(|()| {
-            let generated = generate_cluster(&Spec::new(4), &mut rand::rng()).unwrap();
-            let first = generated.cluster;
-            let mut file = first.get_file().clone();
-            (file.epoch, file.previous_hash) = (2, Some(first.get_hash()));
-            file.add_signature(&generated.administrator_keys[0]);
-            (
-                first.clone(),
-                Arc::new(first).build_successor(file).unwrap(),
-            )
-        });
+        let chains = [(); 2].map(|()| build_two_epochs());
         for _ in 0..2 {
             for (_, second) in &chains {
-                save_files(second, directory.path()).unwrap();
+                save_files(second, &*FileDisk::share(directory.path())).unwrap();
             }
             for (first, second) in &chains {
                 let newest =
@@ -505,5 +510,37 @@ mod tests {
                 assert_eq!(newest.get_hash(), second.get_hash());
             }
         }
+    }
+
+    fn build_two_epochs() -> (Cluster, Cluster) {
+        let generated = generate_cluster(&Spec::new(4), &mut rand::rng()).unwrap();
+        let first = generated.cluster;
+        let mut file = first.get_file().clone();
+        (file.epoch, file.previous_hash) = (2, Some(first.get_hash()));
+        file.add_signature(&generated.administrator_keys[0]);
+        (
+            first.clone(),
+            Arc::new(first).build_successor(file).unwrap(),
+        )
+    }
+
+    #[test]
+    fn keep_saved_files_after_each_disk_failure() {
+        let (first, second) = build_two_epochs();
+        curlew_test_disk::inject_each_failure(4, |disk, start_countdown| {
+            start_countdown();
+            let result = save_files(&second, &**disk);
+            disk.set_failure_countdown(None);
+            disk.lose_power();
+            for name in disk.list_files().unwrap() {
+                let is_intact = read_toml(&**disk, &name).is_some();
+                assert!(is_intact || name.ends_with(".tmp"), "{name} is torn");
+            }
+            if result.is_err() {
+                save_files(&second, &**disk).unwrap();
+            }
+            let history = ConfigurationHistory::load_disk(first.clone(), &(disk.clone() as _));
+            assert_eq!(history.get_newest().get_hash(), second.get_hash());
+        });
     }
 }

@@ -154,7 +154,7 @@ pub(crate) fn bind_address<T>(
 }
 
 fn save_cluster_files(cluster: &Cluster, directory: &Path) -> Result<(), Error> {
-    configuration_history::save_files(cluster, directory)
+    configuration_history::save_files(cluster, &*FileDisk::share(directory))
         .map_err(|cause| build_storage_error(directory, cause.into()))
 }
 

@@ -14,7 +14,7 @@ use curlew_client::Connector;
 use curlew_rpc::proto::AddClusterFileRequest;
 use curlew_rpc::proto::cluster_files_client::ClusterFilesClient;
 use curlew_rpc::tls::Credential;
-use curlew_storage::files;
+use curlew_storage::{Disk, FileDisk, files};
 use curlew_types::{Cluster, CoordinatorToken, NodeIndex, NodeKey, PublicKey, encode_borsh};
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
@@ -42,28 +42,35 @@ pub(crate) struct UnreachableNodes {
 }
 
 /// The file of one epoch's [`UnreachableNodes`]. A token fits one identity key, so each has its own.
-pub(crate) struct UnreachableFile(PathBuf);
+pub(crate) struct UnreachableFile {
+    disk: Arc<dyn Disk>,
+    name: String,
+}
 
 impl UnreachableFile {
     pub fn new(directory: &Path, epoch: u64, identity_key: NodeKey) -> Self {
         let key = PublicKey(identity_key).to_string();
-        Self(directory.join(format!("unreachable-nodes-{epoch}-{}", &key[..16])))
+        let name = format!("unreachable-nodes-{epoch}-{}", &key[..16]);
+        Self {
+            disk: FileDisk::share(directory),
+            name,
+        }
     }
 
     pub fn load_nodes(&self) -> io::Result<Option<UnreachableNodes>> {
-        match std::fs::read(&self.0).and_then(|bytes| borsh::from_slice(&bytes)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-            result => (result.map(Some)).map_err(|error| files::add_path(error, "read", &self.0)),
-        }
+        let bytes = self.disk.read_if_present(&self.name)?;
+        (bytes.map(|bytes| borsh::from_slice(&bytes)).transpose())
+            .map_err(|error| files::add_path(error, "read", &self.disk.get_path(&self.name)))
     }
 
-    /// Replaces a damaged file.
+    /// Replaces a damaged file, but not one that cannot be read at the moment.
     pub fn add_nodes(&self, mut added: UnreachableNodes) -> io::Result<()> {
         let _guard = WRITE_LOCK.lock();
-        if let Ok(Some(stored)) = self.load_nodes() {
+        let bytes = self.disk.read_if_present(&self.name)?;
+        if let Some(Ok(stored)) = bytes.as_deref().map(UnreachableNodes::try_from_slice) {
             added.nodes.extend(stored.nodes);
         }
-        files::write_atomically(&self.0, encode_borsh(&added))
+        self.disk.replace_file(&self.name, &encode_borsh(&added))
     }
 
     fn remove_node(&self, node: NodeIndex) -> io::Result<()> {
@@ -73,8 +80,8 @@ impl UnreachableFile {
         };
         stored.nodes.remove(&node);
         match stored.nodes.is_empty() {
-            true => std::fs::remove_file(&self.0),
-            false => files::write_atomically(&self.0, encode_borsh(&stored)),
+            true => self.disk.remove_file(&self.name),
+            false => self.disk.replace_file(&self.name, &encode_borsh(&stored)),
         }
     }
 }
@@ -91,7 +98,7 @@ pub(crate) async fn notify_unreachable_nodes(
     join_all(pairs.map(|(ended, next)| async move {
         let file = UnreachableFile::new(directory, ended.get_epoch(), identity_key);
         if let Err(error) = notify_epoch(ended, next, credential, &file).await {
-            tracing::warn!(path = %file.0.display(), error, "cannot call the unreachable nodes");
+            tracing::warn!(file = file.name, error, "cannot call the unreachable nodes");
         }
     }))
     .await;
@@ -147,4 +154,38 @@ async fn deliver_file(
     let mut calls = std::pin::pin!(calls);
     while calls.next().await.flatten().is_none() {}
     node
+}
+
+#[cfg(test)]
+mod tests {
+    use curlew_types::genesis::{Spec, generate_cluster};
+
+    use super::*;
+
+    #[test]
+    fn keep_stored_nodes_after_each_disk_failure() {
+        let keys = generate_cluster(&Spec::new(4), &mut rand::rng()).unwrap();
+        let token = CoordinatorToken::sign(&keys.administrator_keys[0], &keys.cluster, &[0; 32]);
+        let build_nodes = |nodes: &[NodeIndex]| UnreachableNodes {
+            token: token.clone(),
+            nodes: nodes.iter().copied().collect(),
+        };
+        curlew_test_disk::inject_each_failure(8, |disk, start_countdown| {
+            let file = UnreachableFile {
+                disk: disk.clone(),
+                name: "unreachable-nodes".into(),
+            };
+            file.add_nodes(build_nodes(&[0, 1])).unwrap();
+            start_countdown();
+            let is_added = file.add_nodes(build_nodes(&[2])).is_ok();
+            file.remove_node(0).ok();
+            disk.set_failure_countdown(None);
+            disk.lose_power();
+            let nodes = file.load_nodes().unwrap().unwrap().nodes;
+            assert!(
+                nodes.contains(&1) && (nodes.contains(&2) || !is_added),
+                "{nodes:?}"
+            );
+        });
+    }
 }

@@ -61,6 +61,13 @@ pub trait Disk: Send + Sync {
         self.commit_file(&temporary_name, name, written)
     }
 
+    /// Like [`Self::replace_file`], for a file that several processes may write at once.
+    fn replace_shared_file(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        let temporary_name = format!(".tmp{:x}.tmp", rand::random::<u64>());
+        let written = self.write_file(&temporary_name, bytes);
+        self.commit_file(&temporary_name, name, written)
+    }
+
     /// Durably renames a synced file to `name`, or removes it if `written` is an error, since it
     /// may be what filled the disk.
     fn commit_file(

@@ -88,12 +88,7 @@ impl RecordDirectory {
         let task = tokio::task::spawn_blocking(move || {
             disk.create_directory()?;
             // Two runs of one `revert` sign equal requests.
-            let temporary_name = format!("{name}.{:x}.tmp", rand::random::<u64>());
-            disk.commit_file(
-                &temporary_name,
-                &name,
-                disk.write_file(&temporary_name, &bytes),
-            )
+            disk.replace_shared_file(&name, &bytes)
         });
         if let Err(error) = task.await.unwrap_or_else(|error| Err(error.into())) {
             let consequence = "writes are sent without a record, so cancel one that times out \

@@ -454,7 +454,11 @@ async fn refuse_and_keep_files_of_newer_release() {
 #[tokio::test(flavor = "multi_thread")]
 async fn keep_files_after_start_with_file_of_other_cluster() {
     let (fixture, directory, _) = create_data_directory().await;
-    save_files(fixture.connector.get_cluster(), directory.path()).unwrap();
+    save_files(
+        fixture.connector.get_cluster(),
+        &*curlew_storage::FileDisk::share(directory.path()),
+    )
+    .unwrap();
     let expected = read_files(&directory);
     let (mut other, _server) = start_cluster();
     // With the file of epoch 2, a relay also fetches that of epoch 1.

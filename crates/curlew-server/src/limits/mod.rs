@@ -3,7 +3,7 @@
 
 mod budget;
 mod descriptors;
-mod fair_queue;
+mod fair_semaphore;
 mod listener;
 mod peer;
 
@@ -11,6 +11,6 @@ pub use self::budget::Charge;
 pub(crate) use self::budget::{Account, Budget, Overflow};
 pub(crate) use self::descriptors::MAX_GRPC_CONNECTION_COUNT;
 pub use self::descriptors::{ConnectionLimits, raise_descriptor_limit};
-pub(crate) use self::fair_queue::FairQueue;
+pub(crate) use self::fair_semaphore::FairSemaphore;
 pub(crate) use self::listener::Listener;
 pub(crate) use self::peer::Peer;

@@ -2,15 +2,15 @@
 
 use tonic::Status;
 
-use crate::limits::{FairQueue, Peer};
+use crate::limits::{FairSemaphore, Peer};
 
 pub(super) const BULK_THREAD_COUNT: usize = 2;
 
-pub(super) struct BulkThreads(FairQueue);
+pub(super) struct BulkThreads(FairSemaphore);
 
 impl BulkThreads {
     pub fn new() -> Self {
-        Self(FairQueue::new(BULK_THREAD_COUNT))
+        Self(FairSemaphore::new(BULK_THREAD_COUNT))
     }
 
     /// Runs `compute` on a blocking thread, in turn with the work of other clients.

@@ -25,7 +25,7 @@ use tokio_rustls::{Accept, LazyConfigAcceptor, StartHandshake};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::ServerMetrics;
-use crate::limits::{Budget, FairQueue, Overflow, Peer};
+use crate::limits::{Budget, FairSemaphore, Overflow, Peer};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A low-priority handshake that has not started after this long is closed. A client waits 2 s, so a
@@ -47,7 +47,7 @@ pub(super) struct Handshaker {
     silent_connections: Arc<Budget>,
     handshakes: Arc<Budget>,
     /// Of normal and of low priority.
-    key_exchanges: [FairQueue; 2],
+    key_exchanges: [FairSemaphore; 2],
 }
 
 impl Handshaker {
@@ -64,7 +64,7 @@ impl Handshaker {
             reader_runtime,
             silent_connections: build_budget(),
             handshakes: build_budget(),
-            key_exchanges: [MAX_KEY_EXCHANGE_COUNT; 2].map(FairQueue::new),
+            key_exchanges: [MAX_KEY_EXCHANGE_COUNT; 2].map(FairSemaphore::new),
         })
     }
 

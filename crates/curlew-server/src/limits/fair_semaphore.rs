@@ -10,12 +10,12 @@ use super::Peer;
 
 /// Every group of connections has a FIFO semaphore, and a job takes those of its groups from the
 /// innermost outward. So a group has at most `permit_count` jobs in the queue of its parent.
-pub(crate) struct FairQueue {
+pub(crate) struct FairSemaphore {
     permit_count: usize,
     semaphores: Mutex<HashMap<Vec<u128>, Arc<Semaphore>>>,
 }
 
-impl FairQueue {
+impl FairSemaphore {
     /// At most `permit_count` jobs run at a time.
     pub fn new(permit_count: usize) -> Self {
         Self {
@@ -57,7 +57,7 @@ mod tests {
 
     #[tokio::test]
     async fn run_job_of_other_credential_before_backlog() {
-        let (queue, order) = (&FairQueue::new(1), &Mutex::new(Vec::new()));
+        let (queue, order) = (&FairSemaphore::new(1), &Mutex::new(Vec::new()));
         let jobs = [1; 20].into_iter().chain([2]).map(async |credential_id| {
             let peer = Peer::from_text(credential_id, "::1");
             let _permit = queue.acquire_permit(&peer).await;

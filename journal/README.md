@@ -87,6 +87,7 @@ The [manual](../README.md#manual) describes the present, and the status says wha
 | [191](191-batched-node-hashes.md) | Hashing trie nodes in batches | Partly replaced by [212](212-two-optimizations-removed.md) |
 | [1080](1080-origins.md) | Origins, leases and drains | In use |
 | [1321](1321-what-origins-left-open.md) | What origins left open | In use |
+| [1501](1501-two-unexplained-trials-of-origins.md) | Two unexplained trials of origins, and their cost at Peak | Measurement |
 
 ## Cryptography and credentials
 

@@ -99,6 +99,21 @@ fn double_hold_down_with_each_flap_until_stable() {
 }
 
 #[test]
+fn continue_lease_that_delayed_renewal_has_revived_and_count_its_expiry() {
+    let mut model = Model::new();
+    assert_eq!(model.run_until_renewal(ImportPhase::Reconciled, 1), Some(0));
+    // A cut holds the next renewal until the lease has expired.
+    let certified_s = model.renewed_s;
+    assert_eq!(model.run_until_renewal(ImportPhase::Reconciled, 1), Some(0));
+    let delayed_s = std::mem::replace(&mut model.renewed_s, certified_s);
+    model.now_s = certified_s.unwrap() + LEASE_S;
+    assert_eq!(model.run_until_renewal(ImportPhase::Reconciled, 1), None);
+    (model.renewed_s, model.now_s) = (delayed_s, model.now_s - 1);
+    assert_eq!(model.run_until_renewal(ImportPhase::Reconciled, 1), Some(0));
+    assert_eq!(model.flap_session(), Some(2 * LEASE_S as usize));
+}
+
+#[test]
 fn detect_renewal_of_other_writer() {
     let mut model = Model::new();
     model.run_until_renewal(ImportPhase::Reconciled, 1);

@@ -9,6 +9,8 @@ use rand::{Rng, RngExt};
 
 /// A cold start needs this long without a new certificate, which is longer than a usual failover.
 const COLD_START_TIMEOUT: Duration = Duration::from_secs(2);
+/// The same before a new epoch's first certificate, which usually takes less.
+const NEW_EPOCH_TIMEOUT: Duration = Duration::from_millis(700);
 /// The first pass proves that the node's height is fresh, so the second record outranks all earlier ones.
 const REQUIRED_PASS_COUNT: u8 = 2;
 
@@ -42,6 +44,8 @@ pub(crate) struct Fence {
     stalled_since: Duration,
     /// Since then, the restarting nodes have at some time left fewer than `q` others.
     has_lacked_quorum: bool,
+    /// An honest voter knows no certificate of this epoch either, so no failover is under way.
+    pub is_epoch_new: bool,
 }
 
 impl Fence {
@@ -55,6 +59,7 @@ impl Fence {
             pass_count: 0,
             stalled_since: now,
             has_lacked_quorum: false,
+            is_epoch_new: false,
         }
     }
 
@@ -107,7 +112,11 @@ impl Fence {
     }
 
     pub fn is_cold_start_due(&self, now: Duration) -> bool {
-        self.role == Role::Fenced && now >= self.stalled_since + COLD_START_TIMEOUT
+        let timeout = match self.is_epoch_new {
+            true => NEW_EPOCH_TIMEOUT,
+            false => COLD_START_TIMEOUT,
+        };
+        self.role == Role::Fenced && now >= self.stalled_since + timeout
     }
 
     /// Returns whether reports of all peers from `reported_since` on permit a cold start. The timeout

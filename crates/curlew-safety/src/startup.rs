@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use curlew_types::{
-    Adoption, Certificate, Change, Height, NodeIndex, Request, View, WireCertificate,
-    sign_boot_request, verify_certificate,
+    Adoption, Certificate, Change, Cluster, Height, NodeIndex, NodeSet, Request, View,
+    WireCertificate, sign_boot_request, verify_certificate,
 };
 use rand::RngExt;
 
@@ -73,6 +73,15 @@ impl Safety {
     /// Records that so many nodes say that they are restarting that no certificate can form.
     pub fn record_missing_quorum(&mut self) {
         self.fence.record_missing_quorum();
+    }
+
+    /// Records the peers that say that they vote. If one is honest, an epoch without certificates is
+    /// new, and does not only seem so to old disks.
+    pub fn record_voting_peers(&mut self, cluster: &Cluster, peers: NodeSet) {
+        let height = (self.certificates.get_newest_height()).max(self.get_decided().get_height());
+        self.fence.is_epoch_new = cluster.get_epoch() > 1
+            && height <= cluster.get_starting_height()
+            && peers.len() > cluster.get_max_faulty_count();
     }
 
     /// Returns the nonce of a probe for `peer`, which answers with [`Self::handle_report`]'s arguments.
@@ -249,7 +258,7 @@ impl Safety {
 
 #[cfg(test)]
 mod tests {
-    use curlew_types::{Header, NodeSet};
+    use curlew_types::Header;
 
     use super::*;
     use crate::DurableState;

@@ -219,6 +219,7 @@ impl Replica {
         if (self.context.cluster.get_all_nodes() - self.get_restarting_nodes()).len() < quorum {
             self.safety.record_missing_quorum();
         }
+        (self.safety).record_voting_peers(&self.context.cluster, self.links.get_voting_peers());
         if self.safety.needs_reports(self.context.now) {
             self.verify_newest_certificate();
         }

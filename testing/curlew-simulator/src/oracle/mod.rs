@@ -25,6 +25,8 @@ use reports::Reports;
 
 /// A cold start needs this long without a new certificate (`docs/protocol.md` section 7).
 const COLD_START_TIMEOUT: Duration = Duration::from_secs(2);
+/// The same in an epoch that has no certificate yet.
+const NEW_EPOCH_TIMEOUT: Duration = Duration::from_millis(700);
 
 /// How a node came to vote after its start.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -328,6 +330,19 @@ impl Oracle {
                 peer == node || run.reports.has_answer(peer, view_voted_at, max_height)
             });
         if is_outage_proven {
+            return Ok(Admission::ColdStart);
+        }
+        let height = run.get_decided_height();
+        let has_no_certificate = |peer: &NodeIndex| {
+            let max_height = (!faulty_nodes.contains(*peer)).then_some(height);
+            let earliest_at = started_at + NEW_EPOCH_TIMEOUT;
+            *peer == node || run.reports.has_answer(*peer, earliest_at, max_height)
+        };
+        let reporters = (0..self.nodes.len() as NodeIndex).filter(has_no_certificate);
+        if (height.epoch > 1 && height.term == 0)
+            && run.reports.voting_peers.len() > self.ledger.max_faulty_count
+            && reporters.count() >= quorum
+        {
             return Ok(Admission::ColdStart);
         }
         ensure!(

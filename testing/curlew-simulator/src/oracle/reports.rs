@@ -14,7 +14,9 @@ pub(super) struct Reports {
     answers: HashMap<NodeIndex, Vec<(Duration, Height)>>,
     /// The peers whose last heartbeat has said that they are at the fence.
     restarting_peers: NodeSet,
-    /// The last time at which those and this node left no quorum. `Duration::MAX` while they do.
+    /// The peers of which any heartbeat has said that they vote.
+    pub voting_peers: NodeSet,
+    /// The last time at which `restarting_peers` and this node left no quorum. `Duration::MAX` while they do.
     lacked_quorum_at: Option<Duration>,
 }
 
@@ -44,6 +46,7 @@ impl Reports {
     ) {
         self.restarting_peers.remove(peer);
         self.restarting_peers |= NodeSet::from_iter((role != Role::Voting).then_some(peer));
+        self.voting_peers |= NodeSet::from_iter((role == Role::Voting).then_some(peer));
         self.lacked_quorum_at = if self.restarting_peers.len() + 1 > max_restarting_count {
             Some(Duration::MAX)
         } else {

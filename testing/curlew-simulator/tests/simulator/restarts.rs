@@ -273,11 +273,43 @@ fn keep_latency_promise_when_quorum_needs_node_that_missed_seal() {
     (0..8).for_each(|seed| check_latency_with_node_that_missed_seal(true, seed));
 }
 
-/// An open bug: the cluster file does not name the process of node 3, which waits for a cold start.
+/// The cluster file does not name the process of node 3, so it needs a cold start.
 #[test]
-#[should_panic(expected = "P5 is violated")]
 fn keep_latency_promise_when_quorum_needs_node_that_missed_plan() {
     (0..8).for_each(|seed| check_latency_with_node_that_missed_seal(false, seed));
+}
+
+/// Begins an epoch whose file does not name the processes of `unnamed_nodes`, and starts `nodes`, the
+/// unnamed ones 1 s later. Returns the number of cold starts in the 1.9 s from then on.
+fn count_early_cold_starts(unnamed_nodes: NodeSet, nodes: NodeSet, seed: u64) -> Result<u64> {
+    let (mut simulator, _) = start_cluster(Config::new(4, seed))?;
+    (0..4).for_each(|node| simulator.send_seal(node));
+    simulator.run_for(SECOND)?;
+    simulator.change_epoch(EpochChange::default())?;
+    let get_count = |simulator: &Simulator| simulator.get_statistics().counts["cold_starts"];
+    let previous_count = get_count(&simulator);
+    simulator.apply_fault(unnamed_nodes, Fault::Kill)?;
+    simulator.apply_fault(nodes - unnamed_nodes, Fault::Start)?;
+    simulator.run_for(SECOND)?;
+    simulator.apply_fault(unnamed_nodes, Fault::Start)?;
+    simulator.run_for(SECOND * 19 / 10)?;
+    Ok(get_count(&simulator) - previous_count)
+}
+
+#[test]
+fn shorten_cold_start_timeout_only_in_stalled_new_epoch_with_honest_voter() -> Result<()> {
+    for seed in 0..8 {
+        let count_cold_starts = |unnamed_nodes: &[NodeIndex], nodes: &[NodeIndex]| {
+            let [unnamed_nodes, nodes] = [unnamed_nodes, nodes].map(|nodes| nodes.iter().copied());
+            count_early_cold_starts(unnamed_nodes.collect(), nodes.collect(), seed)
+        };
+        assert_eq!(count_cold_starts(&[3], &[0, 1, 3])?, 1);
+        // The others are a quorum, so node 3 can pass the fence.
+        assert_eq!(count_cold_starts(&[3], &[0, 1, 2, 3])?, 0);
+        // The only voter may be faulty, and node 2 may hold certificates that the old disks lack.
+        assert_eq!(count_cold_starts(&[1, 3], &[0, 1, 3])?, 0);
+    }
+    Ok(())
 }
 
 /// Restarts `nodes`, and drops their boot requests, so that they stay at the fence.

@@ -1,5 +1,6 @@
 //! The latency promise under each fault, with 1,000 clients (`docs/replay.md` lists the requirements).
 
+use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -17,6 +18,8 @@ const SCALED_PEAK: &str = "--nodes 8 --rate 4000 --cores 0.8 --fault-at-s 2";
 const RECOVERY_S: u64 = 5;
 /// The same, from the start of a collusion.
 const COLLUSION_RECOVERY_S: u64 = 10;
+/// The threads of a test with many scenarios. With one, `scripts/test` waits for these tests alone.
+const THREAD_COUNT: usize = 4;
 
 fn assert_promise(report: &LoadReport) {
     let p99 = (report.find_window_p99(report.promised_from)).expect("no request");
@@ -60,14 +63,36 @@ fn check_recovery_then_promise(arguments: &str, recovered_s: u64) {
     assert_promise(&report);
 }
 
+/// Runs `check` on all `scenarios`, in [`THREAD_COUNT`] threads that bear their names.
+fn check_in_parallel(
+    scenarios: &[String],
+    check: impl Fn(&str) -> Result<()> + Sync,
+) -> Result<()> {
+    thread::scope(|scope| {
+        let threads = scenarios
+            .chunks(scenarios.len().div_ceil(THREAD_COUNT))
+            .map(|chunk| {
+                let builder = thread::Builder::new().name(chunk.join(", "));
+                builder.spawn_scoped(scope, || {
+                    chunk.iter().try_for_each(|scenario| check(scenario))
+                })
+            });
+        (threads.collect::<Result<Vec<_>, _>>()?.into_iter())
+            .try_for_each(|thread| thread.join().expect("a scenario panicked"))
+    })
+}
+
 fn check_each_attack(prefix: &str, options: &str) -> Result<()> {
     let names = Behavior::value_variants().iter().map(serde_json::to_value);
+    let mut scenarios = Vec::new();
     for name in names.chain([Ok("mixed".into())]) {
-        let scenario = format!(
+        scenarios.push(format!(
             "{prefix}{} {options}",
             name?.as_str().context("the name is no string")?
-        );
-        let changes = check_promise(&scenario)?.term_changes;
+        ));
+    }
+    check_in_parallel(&scenarios, |scenario| {
+        let changes = check_promise(scenario)?.term_changes;
         assert!(
             changes.iter().rev().skip(1).all(|change| change.is_faulty),
             "{scenario}: an honest proposer is replaced"
@@ -77,8 +102,8 @@ fn check_each_attack(prefix: &str, options: &str) -> Result<()> {
                 || changes.first().is_none_or(|change| change.is_faulty),
             "{scenario}: the successor is not faulty"
         );
-    }
-    Ok(())
+        Ok(())
+    })
 }
 
 #[test]
@@ -151,17 +176,17 @@ fn keep_latency_promise_under_each_attack_by_proposer_with_honest_standby() -> R
 
 #[test]
 fn keep_latency_promise_through_crashes_and_after_outages_in_both_client_modes() -> Result<()> {
-    for fault in [
+    let faults = [
         "pause-proposer",
         "kill-busy-region",
         "cut-link",
         "partition-flapping",
-    ] {
-        for mode in ["", " --gateways"] {
-            check_promise(&format!("{fault} --fault-duration-s 3{mode}"))?;
-        }
-    }
-    Ok(())
+    ];
+    let scenarios = faults
+        .map(|fault| ["", " --gateways"].map(|mode| format!("{fault} --fault-duration-s 3{mode}")));
+    check_in_parallel(scenarios.as_flattened(), |scenario| {
+        check_promise(scenario).map(drop)
+    })
 }
 
 #[test]

@@ -30,6 +30,9 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const REFRESH_INTERVAL: Duration = Duration::from_secs(60);
 /// Bounds the disk bandwidth that a credential can take from the log by inventing relays.
 const MAX_BYTES_PER_SECOND: f64 = 256e3;
+/// Assumed after the clock was set back. A report that seems too new would not be replaced by that of its
+/// restarted relay, and one of over an hour would expire.
+const UNKNOWN_DOWNTIME_MS: u64 = 30 * 60_000;
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 struct StoredReports {
@@ -58,7 +61,8 @@ pub(crate) fn persist_relay_reports(
     let file = Segment::new(&FileDisk::share(directory), FILE_NAME, FORMAT);
     let stored: StoredReports =
         (file.read_value()).map_err(|cause| build_storage_error(directory, cause.into()))?;
-    let downtime_ms = get_unix_time_us().saturating_sub(stored.stored_at_us) / 1000;
+    let downtime_ms = (get_unix_time_us().checked_sub(stored.stored_at_us))
+        .map_or(UNKNOWN_DOWNTIME_MS, |time_us| time_us / 1000);
     for (owner, mut report) in stored.reports {
         report.silent_ms += downtime_ms;
         (registry.lock()).add_report(report, Retention::Witness, owner, Instant::now());
@@ -103,6 +107,36 @@ mod tests {
     use curlew_fleet::MAX_REGISTRY_BYTES;
 
     use super::*;
+
+    #[test]
+    fn replace_stored_report_by_restarted_relay_after_clock_was_set_back() {
+        let directory = tempfile::tempdir().unwrap();
+        let build_report = |process_id, uptime_ms| RelayReport {
+            name: "relay".into(),
+            process_id,
+            uptime_ms,
+            ..RelayReport::default()
+        };
+        let stored = StoredReports {
+            stored_at_us: get_unix_time_us() + 3_600_000_000,
+            reports: vec![(0, build_report(1, 60_000))],
+        };
+        let file = Segment::new(&FileDisk::share(directory.path()), FILE_NAME, FORMAT);
+        file.replace([stored]).unwrap();
+        let registry = RelayRegistry::new(MAX_REGISTRY_BYTES, 0, Instant::now());
+        let registry = Arc::new(Mutex::new(registry));
+        let _file = persist_relay_reports(directory.path(), registry.clone()).unwrap();
+        let mut registry = registry.lock();
+        assert_eq!(registry.iter_reports().len(), 1);
+        registry.add_report(
+            build_report(2, 10_000),
+            Retention::Upstream,
+            0,
+            Instant::now(),
+        );
+        let process_ids = registry.iter_reports().map(|report| report.process_id);
+        assert_eq!(Vec::from_iter(process_ids), [2]);
+    }
 
     #[test]
     fn store_report_that_arrives_just_before_shutdown() {

@@ -531,3 +531,59 @@ async fn keep_path_to_sources_that_policy_rules_select() {
         }
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+async fn restore_routes_that_were_rejected_while_their_groups_were_deleted() {
+    if !enter_namespace() {
+        return;
+    }
+    let mut router = Router::new();
+    let routes =
+        Vec::from_iter((1..=50).map(|index| format!("2001:db8:{index}::/48 fd00::1:{index}")));
+    router.publish_routes(&Vec::from_iter(routes.iter().map(String::as_str)));
+    let _relay = router.start_relay().await;
+    let count_routes = async || json!(run_ip("-6 route show proto 203").len());
+    wait_for_value(json!(routes.len()), count_routes).await;
+    for _ in 0..20 {
+        // Linux notifies the deletion of each IPv6 route before that of its group. The command fails
+        // if the relay deletes an object first.
+        try_ip("nexthop flush dev v0").ok();
+        wait_for_value(json!(routes.len()), count_routes).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+async fn attribute_each_rejection_to_its_route_while_groups_are_created() {
+    if !enter_namespace() {
+        return;
+    }
+    let mut router = Router::new();
+    let list_routes = |step| {
+        (1..=4000)
+            .step_by(step)
+            .map(|index| (index, format!("2001:db8:{index}::/48")))
+    };
+    // Another program blocks every second route.
+    let commands = String::from_iter(
+        list_routes(2).map(|(_, prefix)| format!("route add {prefix} via fd00::9 metric 2030\n")),
+    );
+    let batch_path = router.directory.path().join("commands");
+    std::fs::write(&batch_path, commands).unwrap();
+    run_ip(&format!("-batch {}", batch_path.display()));
+    let routes =
+        Vec::from_iter(list_routes(1).map(|(index, prefix)| format!("{prefix} fd00::1:{index}")));
+    router.publish_routes(&Vec::from_iter(routes.iter().map(String::as_str)));
+    let relay = router.start_relay().await;
+    wait_until(async || !relay.get_kernel_status().is_loading).await;
+    assert_eq!(relay.get_kernel_status().route_count, 2000);
+    let installed = run_ip("-6 route show proto 203");
+    assert_eq!(
+        installed
+            .iter()
+            .filter(|route| route["nhid"].is_u64())
+            .count(),
+        2000
+    );
+}

@@ -1,6 +1,6 @@
 //! Writes the relay's own routes, those with its table, protocol and priority, and records which exist.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::io;
 use std::sync::{Arc, mpsc};
 
@@ -36,8 +36,8 @@ pub(super) struct Routes {
     unlisted: RouteMap,
     /// Prefixes changed since the running audit started. Its result is outdated for them.
     changed_during_audit: Option<Vec<Prefix>>,
-    /// The prefixes whose last request failed.
-    rejected_prefixes: BTreeSet<Prefix>,
+    /// The prefixes whose last request failed. Each keeps its list, whose next change writes it again.
+    rejected_routes: BTreeMap<Prefix, Option<RouteAction>>,
     errors: ErrorReporter,
 }
 
@@ -109,7 +109,7 @@ impl Routes {
             mirror,
             unlisted: RouteMap::new(),
             changed_during_audit: None,
-            rejected_prefixes: BTreeSet::new(),
+            rejected_routes: BTreeMap::new(),
             errors,
         };
         routes.finish_audit(listing)?;
@@ -131,7 +131,7 @@ impl Routes {
     }
 
     pub fn take_rejected_prefixes(&mut self) -> Vec<Prefix> {
-        Vec::from_iter(std::mem::take(&mut self.rejected_prefixes))
+        Vec::from_iter(std::mem::take(&mut self.rejected_routes).into_keys())
     }
 
     pub fn start_audit(&mut self) {
@@ -203,8 +203,9 @@ impl Routes {
             let (prefix, action) = &requests[index as usize];
             let result = self.recover_request(*prefix, action.as_ref(), error);
             if result.is_err() {
+                let route = self.get_installed().get(prefix).cloned();
                 self.set_action(*prefix, None);
-                self.rejected_prefixes.insert(*prefix);
+                self.rejected_routes.insert(*prefix, route);
             }
             (self.errors).check_result(format_args!("write the route to {prefix}"), result);
         }
@@ -267,6 +268,7 @@ impl Routes {
 
     /// Returns the previous action.
     fn set_action(&mut self, prefix: Prefix, route: Option<RouteAction>) -> Option<Action> {
+        self.rejected_routes.remove(&prefix);
         let (mut mirror, action) = (
             self.mirror.write(),
             route.as_ref().map(|route| route.action.clone()),

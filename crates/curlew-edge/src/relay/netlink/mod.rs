@@ -14,6 +14,7 @@ use netlink_packet_core::{
 };
 use netlink_packet_route::RouteNetlinkMessage;
 use netlink_sys::Socket;
+use parking_lot::Mutex;
 
 /// Most attempts at a dump that concurrent changes interrupt.
 const MAX_DUMP_ATTEMPT_COUNT: usize = 16;
@@ -28,6 +29,8 @@ pub struct Netlink {
     pub socket: Socket,
     /// Notifications carry the port of the socket whose request caused them.
     pub port: u32,
+    /// Held from a datagram until its errors are read, which another thread would take for its own.
+    request_lock: Mutex<()>,
 }
 
 impl Netlink {
@@ -36,7 +39,11 @@ impl Netlink {
         let port = socket.bind_auto()?.port_number();
         socket.set_cap_ack(true)?;
         socket.set_netlink_strict_chk(true)?;
-        Ok(Self { socket, port })
+        Ok(Self {
+            socket,
+            port,
+            request_lock: Mutex::new(()),
+        })
     }
 
     pub fn send_request(&self, message: RouteNetlinkMessage, flags: u16) -> io::Result<()> {
@@ -48,6 +55,7 @@ impl Netlink {
 
     /// Returns the sequence number and error of each failed request. The others have no response.
     pub fn send_datagram(&self, datagram: &[u8]) -> io::Result<Vec<(u32, io::Error)>> {
+        let _guard = self.request_lock.lock();
         self.socket.send(datagram, 0)?;
         let (mut failures, mut buffer) = (Vec::new(), [0; 256]);
         loop {

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use curlew_client::get_unix_time_us;
 use curlew_edge::{KernelConfig, Relay, RelayConfig};
-use curlew_server::ServerOptions;
+use curlew_server::{ServerOptions, ViewPublisher};
 use curlew_table::{Delta, Entry, Prefix, Record, Route};
 use curlew_types::View;
 use netlink_packet_route::route::RouteFlags;
@@ -25,14 +25,19 @@ const POLL_INTERVAL: Duration = Duration::from_millis(1);
 const REWRITE_REQUEST_SIZE: usize = 10_000;
 const REWRITE_INTERVAL: Duration = Duration::from_millis(50);
 
-pub async fn measure_kernel_delay(workload: Workload, duration: Duration) -> Result<()> {
+/// Creates the links, and returns `workload` with routes through gateways on them.
+pub fn create_gateways(workload: Workload) -> Result<Workload> {
     create_links()?;
     let get_gateway = |index| IpAddr::from([0xfd00, 0, 0, 0, 0, 0, 1, index]);
     let routes = (0..GATEWAY_COUNT).map(|index| Route::new(&[get_gateway(index)], 0));
-    let workload = Workload {
+    Ok(Workload {
         routes: routes.collect::<Result<_, _>>()?,
         ..workload
-    };
+    })
+}
+
+pub async fn measure_kernel_delay(workload: Workload, duration: Duration) -> Result<()> {
+    let workload = create_gateways(workload)?;
     let (fixture, directory) = (Fixture::new(), tempfile::tempdir()?);
     let mut config = RelayConfig::new(fixture.connector.clone(), directory.path());
     config.kernel = Some(KernelConfig::new(254));
@@ -53,13 +58,16 @@ pub async fn measure_kernel_delay(workload: Workload, duration: Duration) -> Res
         )
     };
     let start_cpu_s = read_cpu_s()?;
-    println!("view to kernel: {}", measure_delays(&relay, duration).await);
+    println!(
+        "view to kernel: {}",
+        measure_delays(&relay, &server.publisher, duration).await
+    );
     let core_count = (read_cpu_s()? - start_cpu_s) / duration.as_secs_f64();
     println!("kernel thread: {core_count:.2} cores");
 
     // Linux may delete routes of a disabled link silently, so the relay lists all routes again.
     run_ip("link set v1 down")?;
-    let delays = measure_delays(&relay, Duration::from_secs(20)).await;
+    let delays = measure_delays(&relay, &server.publisher, Duration::from_secs(20)).await;
     println!("in the 20 s after a link was disabled: {delays}");
 
     let (start, mut ticks) = (Instant::now(), interval(REWRITE_INTERVAL));
@@ -111,12 +119,12 @@ pub async fn measure_kernel_delay(workload: Workload, duration: Duration) -> Res
     Ok(())
 }
 
-/// Measures the time from the timestamp of each view in `duration` until the kernel has all of it.
-async fn measure_delays(relay: &Relay, duration: Duration) -> String {
+/// Measures the time from the timestamp of each published view in `duration` until the kernel has all of it.
+async fn measure_delays(relay: &Relay, publisher: &ViewPublisher, duration: Duration) -> String {
     let (start, mut last_height) = (Instant::now(), None);
     let (mut pending, mut delays_us) = (VecDeque::new(), Vec::new());
     while start.elapsed() < duration || !pending.is_empty() {
-        if let Some(view) = relay.get_view().filter(|_| start.elapsed() < duration)
+        if let Some(view) = publisher.get_view().filter(|_| start.elapsed() < duration)
             && last_height.replace(view.get_height()) != Some(view.get_height())
         {
             pending.push_back(view.get_certificate().clone());

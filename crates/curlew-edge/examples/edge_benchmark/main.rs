@@ -69,6 +69,9 @@ enum Command {
     Tree {
         #[arg(long, default_value_t = 3)]
         levels: usize,
+        /// Give the first relay a kernel table. Run it like `kernel`
+        #[arg(long)]
+        kernel_table: bool,
     },
     /// Time to list the relays, and to confirm that all have a height
     Fleet {
@@ -106,6 +109,8 @@ enum Command {
     /// The relay process of `tree`
     #[command(hide = true)]
     Follow { directory: PathBuf, count: usize },
+    #[command(hide = true)]
+    FollowIntoKernel { directory: PathBuf, count: usize },
 }
 
 #[tokio::main]
@@ -138,7 +143,10 @@ async fn main() -> anyhow::Result<()> {
         Command::Transfers { readers, .. } => {
             transfers::measure_transfers(workload, readers.into()).await
         }
-        Command::Tree { levels } => tree::measure_tree(workload, levels).await,
+        Command::Tree {
+            levels,
+            kernel_table,
+        } => tree::measure_tree(workload, levels, kernel_table).await,
         Command::Relay => relay::measure_relay(workload).await,
         Command::Kernel {
             lists,
@@ -156,6 +164,9 @@ async fn main() -> anyhow::Result<()> {
         Command::Fetch { directory, count } => {
             transfers::run_readers(load_connector(&directory)?, 0, count).await
         }
-        Command::Follow { directory, count } => tree::run_relays(&directory, count).await,
+        Command::Follow { directory, count } => tree::run_relays(&directory, count, false).await,
+        Command::FollowIntoKernel { directory, count } => {
+            tree::run_relays(&directory, count, true).await
+        }
     }
 }

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_scheduling::Backoff;
+use curlew_scheduling::{Backoff, TokenBucket};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
@@ -26,6 +26,8 @@ const REPORTED_FAILURE_COUNT: u32 = 6;
 /// move without a stable subscription, so that a large delta gets through a slow link.
 const GRACE_PERIOD: Backoff = Backoff::new(Duration::from_millis(400), Duration::from_secs(30));
 const SEARCH_BACKOFF: Backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(3));
+/// Views that may follow each other faster than `max_views_per_second`.
+const BURST_VIEW_COUNT: usize = 4;
 
 pub(super) struct Driver<R: Replica> {
     context: Context,
@@ -213,7 +215,10 @@ impl<R: Replica> Driver<R> {
             status.subscription_count += 1;
         });
         self.context.channel.send_replace(Some(channel));
-        let (stable_at, mut is_first) = (Instant::now() + STABLE_PERIOD, true);
+        let (subscribed_at, mut is_first) = (Instant::now(), true);
+        let mut pacer = (self.context.config.max_views_per_second)
+            .filter(|_| matches!(upstream, Upstream::Node(_)))
+            .map(|rate| TokenBucket::new(rate.get(), BURST_VIEW_COUNT));
         loop {
             // An upstream is not behind while its updates wait for this follower.
             let update = tokio::select! {
@@ -228,6 +233,13 @@ impl<R: Replica> Driver<R> {
                 result = subscription.receive_or_fail() => result?,
                 replacement = monitor.find_replacement() => return Ok(replacement),
             };
+            if let Some(pacer) = &mut pacer {
+                pacer.take_tokens(1, subscribed_at.elapsed());
+                let delay_s = -pacer.get_balance_s(0, subscribed_at.elapsed());
+                if delay_s > 0.0 {
+                    sleep(Duration::from_secs_f64(delay_s)).await;
+                }
+            }
             let (certificate, output) = self
                 .replica
                 .apply_update(update, &mut subscription, &self.context)
@@ -238,7 +250,7 @@ impl<R: Replica> Driver<R> {
             }
             monitor.record_certificate(&certificate);
             self.failure_count = 0;
-            if Instant::now() >= stable_at {
+            if subscribed_at.elapsed() >= STABLE_PERIOD {
                 (self.backoff, self.grace_period) = (SEARCH_BACKOFF, GRACE_PERIOD);
             }
             if certificate.get_height() >= self.context.config.minimum_height {

@@ -17,6 +17,7 @@ mod upstreams;
 
 use std::collections::HashSet;
 use std::hash::RandomState;
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -60,6 +61,8 @@ pub struct FollowerConfig {
     /// Mean interval of comparisons with other upstreams while views are fresh. They find an upstream that
     /// delays views by less than a second, and a preferred upstream that has returned.
     pub comparison_interval: Duration,
+    /// Beyond this rate, several updates of a node share one verification. An upstream relay has its own limit.
+    pub max_views_per_second: Option<NonZeroUsize>,
     /// Holds a [`curlew_storage::chunk_file::ChunkFile`], which the caller removes once it has stored the view.
     pub chunk_directory: Option<PathBuf>,
 }
@@ -74,6 +77,7 @@ impl FollowerConfig {
             first_node: None,
             upstream_relays: Vec::new(),
             comparison_interval: Duration::from_secs(30),
+            max_views_per_second: None,
             chunk_directory: None,
         }
     }

@@ -16,6 +16,7 @@ mod state_file;
 use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::net::{IpAddr, SocketAddr};
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -76,15 +77,21 @@ pub struct RelayConfig {
     pub control_prefixes: Vec<Prefix>,
 }
 
+/// Each view costs a pairing and two syncs (`journal/1481-a-relays-processor-time.md`).
+const MAX_VIEWS_PER_SECOND: usize = 33;
+
 impl RelayConfig {
     /// Longer than a proposer change followed by a change of upstream.
     pub const DEFAULT_MAX_AGE: Duration = Duration::from_secs(5);
 
     /// A relay with no listener, probe or kernel table.
     pub fn new(connector: Connector, data_directory: impl Into<PathBuf>) -> Self {
+        let region = connector.get_reader_region().map(String::from);
+        let mut follower = FollowerConfig::new(connector);
+        follower.max_views_per_second = NonZeroUsize::new(MAX_VIEWS_PER_SECOND);
         Self {
-            region: connector.get_reader_region().map(String::from),
-            follower: FollowerConfig::new(connector),
+            region,
+            follower,
             name: report::read_host_name(),
             labels: BTreeMap::new(),
             data_directory: data_directory.into(),

@@ -25,10 +25,21 @@ const MAX_INLINE_ROUTE_COUNT: usize = 512;
 /// The sequence number and the error of each failed request of a datagram.
 type Failures = Vec<(u32, io::Error)>;
 
+/// The requests since the last [`Routes::finish_writes`].
+#[derive(Default)]
+struct PendingWrites {
+    /// A request's sequence number is its index.
+    requests: Vec<(Prefix, Option<Action>)>,
+    failures: Failures,
+    /// The datagrams whose result the second thread has yet to return.
+    queued_count: usize,
+}
+
 pub(super) struct Routes {
     /// To and from the second thread.
     datagrams: mpsc::Sender<Vec<u8>>,
     results: mpsc::Receiver<io::Result<Failures>>,
+    writes: PendingWrites,
     netlink: Arc<Netlink>,
     config: KernelConfig,
     mirror: Arc<RwLock<KernelMirror>>,
@@ -104,6 +115,7 @@ impl Routes {
         let mut routes = Self {
             datagrams,
             results,
+            writes: PendingWrites::default(),
             netlink,
             config,
             mirror,
@@ -173,29 +185,49 @@ impl Routes {
             Some((prefix, Some(action)))
         };
         let routes = Vec::from_iter(prefixes.into_iter().filter_map(take_action));
-        self.write_routes(routes).map(drop)
+        self.write_routes(routes)
     }
 
     /// Gives each prefix its action, or deletes its route. No prefix may occur twice.
-    ///
-    /// A second thread waits for the kernel, while this one computes the next requests.
     pub fn write_routes(
         &mut self,
         routes: impl IntoIterator<Item = (Prefix, Option<RouteAction>)>,
+    ) -> io::Result<()> {
+        self.start_writes(routes)?;
+        self.finish_writes()
+    }
+
+    /// Like [`Self::write_routes`], but a second thread may still wait for the kernel, while this one
+    /// computes the next requests. No prefix may occur twice until [`Self::finish_writes`].
+    /// Returns the number of requests.
+    pub fn start_writes(
+        &mut self,
+        routes: impl IntoIterator<Item = (Prefix, Option<RouteAction>)>,
     ) -> io::Result<usize> {
-        let (mut routes, mut requests) = (routes.into_iter(), Vec::new());
+        let (mut routes, initial_count) = (routes.into_iter(), self.writes.requests.len());
         let is_short = (routes.size_hint().1).is_some_and(|count| count <= MAX_INLINE_ROUTE_COUNT);
-        let (mut failures, mut queued_count) = (Failures::new(), 0);
-        while let datagram = self.encode_datagram(&mut routes, &mut requests)?
+        while let datagram = self.encode_datagram(&mut routes)?
             && !datagram.is_empty()
         {
-            if is_short || requests.len() < MAX_REQUEST_COUNT {
-                failures.extend(self.netlink.send_datagram(&datagram)?);
+            let writes = &mut self.writes;
+            if writes.queued_count == 0 && (is_short || writes.requests.len() < MAX_REQUEST_COUNT) {
+                writes
+                    .failures
+                    .extend(self.netlink.send_datagram(&datagram)?);
             } else {
                 self.datagrams.send(datagram).map_err(io::Error::other)?;
-                queued_count += 1;
+                writes.queued_count += 1;
             }
         }
+        Ok(self.writes.requests.len() - initial_count)
+    }
+
+    pub fn finish_writes(&mut self) -> io::Result<()> {
+        let PendingWrites {
+            requests,
+            mut failures,
+            queued_count,
+        } = std::mem::take(&mut self.writes);
         for _ in 0..queued_count {
             failures.extend(self.results.recv().map_err(io::Error::other)??);
         }
@@ -210,17 +242,16 @@ impl Routes {
             (self.errors).check_result(format_args!("write the route to {prefix}"), result);
         }
         self.mirror.write().unconfirmed_prefixes.clear();
-        Ok(requests.len())
+        Ok(())
     }
 
-    /// Records each request as successful. Its sequence number is its index in `requests`.
+    /// Records each request as successful.
     fn encode_datagram(
         &mut self,
         routes: &mut impl Iterator<Item = (Prefix, Option<RouteAction>)>,
-        requests: &mut Vec<(Prefix, Option<Action>)>,
     ) -> io::Result<Vec<u8>> {
-        let (mut datagram, end) = (Vec::new(), requests.len() + MAX_REQUEST_COUNT);
-        while requests.len() < end
+        let (mut datagram, end) = (Vec::new(), self.writes.requests.len() + MAX_REQUEST_COUNT);
+        while self.writes.requests.len() < end
             && let Some((prefix, route)) = routes.next()
         {
             let action = route.as_ref().map(|route| route.action.clone());
@@ -232,6 +263,7 @@ impl Routes {
                 (None, _) => CREATE_FLAGS,
             };
             let request = build_route_request(&self.config, prefix, action.as_ref());
+            let requests = &mut self.writes.requests;
             append_request(&mut datagram, request, flags, requests.len() as u32)?;
             requests.push((prefix, action));
         }

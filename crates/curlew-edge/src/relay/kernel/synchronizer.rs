@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::io;
 use std::net::IpAddr;
-use std::ops::Bound;
+use std::ops::{Bound, RangeBounds};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -43,6 +43,7 @@ const AUDIT_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Interval at which the fallback paths follow the time without a view, and the follower's status.
 const FALLBACK_INTERVAL: Duration = Duration::from_secs(1);
 
+type PrefixRange = (Bound<Prefix>, Bound<Prefix>);
 type UnresolvedRoutes = BTreeMap<Prefix, Arc<ListReference>>;
 
 /// A pass over the whole table, in key order, that writes each route that differs from the kernel's.
@@ -406,7 +407,20 @@ impl Synchronizer {
             self.request_sweep(0, tokens);
         }
         self.write_control_routes()?;
-        let routes = (self.backlog.take_prefixes(BATCH_SIZE).into_iter()).map(|prefix| {
+        // The kernel writes the sweep's routes while this thread looks up the others.
+        let swept_range = self.advance_sweep(&table)?;
+        let (swept_prefixes, other_prefixes) = (self.backlog.take_prefixes(BATCH_SIZE).into_iter())
+            .partition(|prefix| swept_range.is_some_and(|range| range.contains(prefix)));
+        self.write_prefixes(other_prefixes, &table)?;
+        self.write_prefixes(swept_prefixes, &table)?;
+        if !self.has_changes() && self.lists.has_garbage() {
+            self.lists.collect_garbage();
+        }
+        Ok(())
+    }
+
+    fn write_prefixes(&mut self, prefixes: Vec<Prefix>, table: &SelectedTable) -> io::Result<()> {
+        let routes = prefixes.into_iter().map(|prefix| {
             self.unresolved_routes.remove(&prefix);
             let route = table.get_candidates(&prefix).and_then(|candidates| {
                 let (lists, unresolved) = (&mut self.lists, &mut self.unresolved_routes);
@@ -414,15 +428,11 @@ impl Synchronizer {
             });
             (prefix, self.control.find_override(prefix).unwrap_or(route))
         });
-        self.routes.write_routes(routes)?;
-        self.advance_sweep(&table)?;
-        if !self.has_changes() && self.lists.has_garbage() {
-            self.lists.collect_garbage();
-        }
-        Ok(())
+        self.routes.write_routes(routes)
     }
 
-    fn advance_sweep(&mut self, table: &SelectedTable) -> io::Result<()> {
+    /// Starts the writes of the sweep's next range, and returns that.
+    fn advance_sweep(&mut self, table: &SelectedTable) -> io::Result<Option<PrefixRange>> {
         let start_sweep = || {
             Some(Sweep {
                 next_prefix: Prefix::MIN,
@@ -430,7 +440,7 @@ impl Synchronizer {
             })
         };
         let Some(mut sweep) = self.sweep.take().or_else(start_sweep) else {
-            return Ok(());
+            return Ok(None);
         };
         let (mut remainder, mut expected) = (table.iter_candidates(sweep.next_prefix), Vec::new());
         let mut unresolved = UnresolvedRoutes::new();
@@ -447,7 +457,7 @@ impl Synchronizer {
                 (prefix, Some(action))
             })
         });
-        let mut written_count = self.routes.write_routes(routes)?;
+        let mut written_count = self.routes.start_writes(routes)?;
 
         let next_prefix = remainder.next().map(|(prefix, _)| prefix);
         let end = next_prefix.map_or(Bound::Unbounded, Bound::Excluded);
@@ -462,7 +472,7 @@ impl Synchronizer {
         });
         let deletions = Vec::from_iter(deletions.map(|(prefix, _)| (*prefix, None)));
         drop(routes);
-        written_count += self.routes.write_routes(deletions)?;
+        written_count += self.routes.start_writes(deletions)?;
 
         let changed_route_count = &mut sweep.request.changed_route_count;
         *changed_route_count = changed_route_count.saturating_sub(written_count);
@@ -470,7 +480,7 @@ impl Synchronizer {
             next_prefix,
             ..sweep
         });
-        Ok(())
+        Ok(Some(range))
     }
 
     fn publish_status(&mut self) {

@@ -228,6 +228,7 @@ The [manual](../README.md#manual) describes the present, and the status says wha
 | [1101](1101-delivery-confirmation.md) | Delivery confirmation | In use |
 | [1102](1102-pacing-and-relay-trees.md) | Pacing, and views in a relay tree | In use |
 | [1300](1300-a-log-of-encoded-deltas.md) | A log of encoded deltas | In use |
+| [1480](1480-the-cost-of-a-subscriber.md) | The cost of a subscriber | In use |
 
 ## Kernel routes
 
@@ -240,11 +241,13 @@ The [manual](../README.md#manual) describes the present, and the status says wha
 | [301](301-failback-by-redirection.md) | Kernel failback by redirecting a member | In use |
 | [302](302-pins.md) | The path to the sources | Replaced by [1301](1301-control-prefixes.md) |
 | [1301](1301-control-prefixes.md) | Control prefixes | In use |
+| [1482](1482-second-reading-of-control-prefixes.md) | Second reading of the control prefixes' tests | In use |
 | [396](396-weights-and-backups-in-the-kernel.md) | Weights and backups in the kernel | In use |
 | [442](442-failed-gateways.md) | Gateways that answer no neighbor request | In use |
 | [443](443-sharing-the-kernel.md) | Sharing the kernel with daemons and policy rules | In use |
 | [1103](1103-kernel-audits.md) | The kernel table: audits, the backlog and drains | Partly replaced by [1302](1302-kernel-routes-from-deltas.md) |
 | [1302](1302-kernel-routes-from-deltas.md) | Kernel routes from deltas | In use |
+| [1481](1481-a-relays-processor-time.md) | A relay's processor time, and its first load | In use |
 
 ## Operation
 

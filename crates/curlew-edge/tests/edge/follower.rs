@@ -424,3 +424,30 @@ async fn return_to_restarted_node_of_same_tier() {
     servers.push(fixture.start_server(3, build_options()));
     wait_for_counts(&servers, &mut fixture).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn merge_views_beyond_max_views_per_second() {
+    let (mut fixture, server) = start_cluster();
+    let mut config = FollowerConfig::new(fixture.connector.clone());
+    config.max_views_per_second = std::num::NonZeroUsize::new(2);
+    fixture.publish_view(&[&server], generate_routes(1, 0..1));
+    let started_at = std::time::Instant::now();
+    let mut follower = Follower::start(config, None);
+    let receiver = tokio::spawn(async move {
+        for view_count in 1.. {
+            let adoption = run_with_timeout(follower.receive_adoption()).await.unwrap();
+            if adoption.view.get_table().get_route_count() == 100 {
+                return view_count;
+            }
+        }
+        unreachable!("the range has no end")
+    });
+    for index in 0..100 {
+        fixture.publish_view(&[&server], generate_routes(1, index..index + 1));
+        tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+    }
+    let view_count: u32 = receiver.await.unwrap();
+    // The first four are a burst.
+    let max_count = 4.0 + 2.0 * started_at.elapsed().as_secs_f64();
+    assert!(f64::from(view_count) <= max_count, "{view_count} views");
+}

@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::error::Context;
-use crate::{Error, Fault, NodeState, NodeStatus, ProxyCounters, Result, Testnet};
+use crate::{Error, Fault, NodeLaunch, NodeState, NodeStatus, ProxyCounters, Result, Testnet};
 
 const PROTOCOL_VERSION: u32 = 1;
 const CONTROL_DIRECTORY: &str = "control";
@@ -31,6 +31,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 pub(crate) enum Request {
     GetStatus,
     ApplyFault(Fault),
+    /// Restarts a node with a command that its later restarts use too. `tests/audit` sends it.
+    RelaunchNode(NodeIndex, NodeLaunch),
     ShutDown,
 }
 
@@ -89,7 +91,7 @@ impl ControlServer {
                 .mode(0o700)
                 .create(&path)?;
             let locked_directory = File::open(&path)?;
-            // A request can delete a disk, and a copied directory may have lost its mode.
+            // A request can name a program to run, and a copied directory may have lost its mode.
             locked_directory.set_permissions(Permissions::from_mode(0o700))?;
             match locked_directory.try_lock() {
                 Err(TryLockError::WouldBlock) => return Ok(None),

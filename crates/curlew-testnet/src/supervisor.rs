@@ -135,6 +135,12 @@ impl SupervisorState {
             let result = match request {
                 Request::GetStatus => Ok(()),
                 Request::ApplyFault(fault) => self.apply_fault(&fault),
+                Request::RelaunchNode(node, launch) => {
+                    self.testnet.check_nodes([&node]).and_then(|()| {
+                        self.options.overrides.insert(node, launch);
+                        self.restart_nodes(&[node], DiskState::Kept)
+                    })
+                }
                 Request::ShutDown => break stream,
             };
             send_response(&stream, result.map(|()| self.get_status()));

@@ -115,7 +115,7 @@ impl<'a> ArchivedWriter<'a> {
 
     fn count_subscriptions(&self) -> usize {
         let log = (self.deployment).read_file(&format!("{}.log", ARCHIVE_HOSTS[0]));
-        log.matches("subscribed source=").count()
+        log.matches("subscribed upstream=").count()
     }
 
     /// Waits until the batch is archived. Returns false if a gap may hold it, since it is the first,

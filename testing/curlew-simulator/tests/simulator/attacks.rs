@@ -276,6 +276,42 @@ fn continue_in_next_term_after_maximum_sequence() -> Result<()> {
     Ok(())
 }
 
+/// The proposer moves to the last of its own ranges, or to the very last, that of its faulty standby.
+#[test]
+fn continue_after_maximum_sequence_of_last_ranges() -> Result<()> {
+    for range in [u32::MAX - 1, u32::MAX] {
+        let (mut simulator, proposer) = start_cluster(Config::new(16, 4))?;
+        let base = take_over_proposer(&mut simulator, proposer)?;
+        let (term, mut owner) = (base.get_height().term, proposer);
+        if range == u32::MAX {
+            let cluster = &simulator.get_keys().cluster;
+            owner = (certify_term(&simulator, term).get_backup(cluster)).context("no standby")?;
+            simulator.mark_faulty(owner)?;
+            simulator.apply_fault(NodeSet::from_node(owner), Fault::Kill)?;
+        }
+        let honest_nodes = simulator.get_honest_nodes();
+        let ingress = honest_nodes.iter().last().context("no honest node")?;
+        let request = simulator.sign_updates(&[build_update(1, 1, Some(1))])?;
+        let sequence = u64::from(range) << u32::BITS | u64::from(u32::MAX);
+        let proposal = build_proposal(&simulator, owner, &base, sequence, &[request.to_wire()]);
+        let claim = Message::KeepAlive { term, range };
+        for (sender, message) in [(proposer, claim), (owner, proposal)] {
+            simulator.inject_message(sender, honest_nodes, &message)?;
+            simulator.run_for(SECOND / 10)?;
+        }
+        assert_eq!(
+            simulator.get_highest_sent_vote(ingress),
+            Some(Height {
+                sequence,
+                ..base.get_height()
+            })
+        );
+        let view = commit_update(&mut simulator, ingress, COMMIT_TIMEOUT)?;
+        assert!(request.is_dominated_by(view.get_table()));
+    }
+    Ok(())
+}
+
 #[test]
 fn keep_honest_proposer_under_flood_of_late_boot_records() -> Result<()> {
     let (mut simulator, proposer) = start_cluster(Config::new(16, 5))?;

@@ -1,7 +1,7 @@
 //! Hands views from the thread that adopts them to the threads that serve them.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwapOption;
@@ -33,6 +33,7 @@ struct State {
     view: ArcSwapOption<View>,
     cluster: ArcSwapOption<Cluster>,
     published_at: ArcSwapOption<Instant>,
+    publication_count: AtomicU64,
     signed_height: ArcSwapOption<Height>,
     server_queue: ArcSwapOption<mpsc::Sender<QueuedAdoption>>,
     metrics: ServerMetrics,
@@ -59,6 +60,7 @@ impl ViewPublisher {
         self.queue_adoption(adoption, true);
         self.0.published_at.store(Some(Arc::new(Instant::now())));
         self.0.view.store(Some(Arc::new(view)));
+        self.0.publication_count.fetch_add(1, Ordering::Relaxed);
         // The caller learns this at once, without a round trip through the reader threads.
         if self.0.is_every_view_requested.load(Ordering::Relaxed) {
             self.request_view();
@@ -106,6 +108,10 @@ impl ViewPublisher {
         (self.0.published_at.load().as_deref()).map(Instant::elapsed)
     }
 
+    pub fn get_publication_count(&self) -> u64 {
+        self.0.publication_count.load(Ordering::Relaxed)
+    }
+
     /// Sets the highest height that the node has signed or decided, or `None` while it may not
     /// vote. Fresh reads require the call before a vote or a seal reply leaves the node.
     pub fn set_signed_height(&self, height: Option<Height>) {
@@ -121,7 +127,7 @@ impl ViewPublisher {
         self.0.is_view_requested.swap(false, Ordering::Relaxed)
     }
 
-    pub(crate) fn request_view(&self) {
+    pub fn request_view(&self) {
         self.0.is_view_requested.store(true, Ordering::Relaxed);
     }
 

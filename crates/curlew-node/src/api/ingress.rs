@@ -20,6 +20,7 @@ use tonic::Status;
 
 use super::admission_delay::AdmissionDelay;
 use super::admitted_requests::{AdmittedRequests, Candidate, REPLY_TIMEOUT};
+use super::held_refusals::HeldRefusals;
 use super::poll_timer::PollTimer;
 use super::receipt_delay::ReceiptDelay;
 use super::request_queue::{RequestQueue, Submission};
@@ -35,6 +36,7 @@ const MAX_VERIFIER_THREAD_COUNT: usize = 4;
 const MAX_INLINE_UPDATE_COUNT: usize = 256;
 /// A node without a new view for this long cannot tell overload from the loss of its quorum.
 const STALE_VIEW_TIMEOUT: Duration = curlew_protocol::tuning::PROGRESS_TIMEOUT;
+const EPOCH_END_REASON: &str = "this node has left the epoch";
 /// Limit on the wait for admitted requests when the node stops.
 const DRAIN_TIMEOUT: Duration = DELTA.saturating_mul(10);
 
@@ -50,6 +52,7 @@ pub(super) struct Ingress {
     delay: Mutex<AdmissionDelay>,
     receipt_delay: Mutex<ReceiptDelay>,
     admitted: Mutex<AdmittedRequests>,
+    held_refusals: Mutex<HeldRefusals>,
     /// A copy of the credit in `admitted`.
     credit: AtomicUsize,
     admission_threads: Mutex<Vec<JoinHandle<()>>>,
@@ -72,6 +75,7 @@ impl Ingress {
             receipt_delay: Mutex::new(ReceiptDelay::new(Instant::now())),
             credit: admitted.get_credit().into(),
             admitted: Mutex::new(admitted),
+            held_refusals: Mutex::default(),
             admission_threads: Mutex::default(),
             is_draining: false.into(),
             stopped: CancellationToken::new(),
@@ -133,7 +137,7 @@ impl Ingress {
             let message = format!("its epoch has ended, and then: {}", status.message());
             *status = Arc::new(Status::unavailable(message));
         }
-        send_refusals(&self.shared.metrics, refusals);
+        self.refuse_requests(refusals);
         for submission in self.queue.take_submissions() {
             next.submit_requests(submission.responder.get_connection_id(), submission);
         }
@@ -183,10 +187,7 @@ impl Ingress {
                 tag: request.tag,
                 received_at,
             });
-            send_refusals(
-                &self.shared.metrics,
-                waiters.map(|waiter| (waiter, status.clone())).collect(),
-            );
+            self.refuse_requests(waiters.map(|waiter| (waiter, status.clone())).collect());
         }
     }
 
@@ -222,29 +223,50 @@ impl Ingress {
         while self.poll_delays() {
             std::thread::sleep(DELTA / 10);
             if self.stopped.is_cancelled() {
-                return Err(Refusal::Unavailable("this node has left the epoch".into()));
+                return Err(Refusal::Unavailable(EPOCH_END_REASON.into()));
             }
         }
         Ok(view)
     }
 
-    fn measure_view_age(&self) -> Duration {
-        (self.shared.publisher.get_publication_age()).unwrap_or(Duration::MAX)
+    /// Returns why this node cannot confirm an overload.
+    fn find_stall(&self) -> Option<String> {
+        let age = self.shared.publisher.get_publication_age();
+        (age.is_none_or(|age| age > STALE_VIEW_TIMEOUT))
+            .then(|| format!("this node has seen no new certificate for {STALE_VIEW_TIMEOUT:?}"))
+            .or_else(|| self.find_outage())
     }
 
     fn convert_refusal(&self, refusal: Refusal) -> Arc<Status> {
         Arc::new(match refusal {
             Refusal::Unavailable(reason) => Status::unavailable(reason),
-            Refusal::Overloaded(_) if self.measure_view_age() > STALE_VIEW_TIMEOUT => {
-                Status::unavailable(format!(
-                    "this node has seen no new certificate for {STALE_VIEW_TIMEOUT:?}"
-                ))
-            }
             Refusal::Overloaded(reason) => self
-                .find_outage()
+                .find_stall()
                 .map_or(Status::resource_exhausted(reason), Status::unavailable),
             Refusal::TableFull { .. } => Status::failed_precondition(refusal.to_string()),
         })
+    }
+
+    fn refuse_requests(&self, mut refusals: Refusals) {
+        if !refusals.is_empty() {
+            let view_count = self.shared.publisher.get_publication_count();
+            (self.held_refusals.lock()).hold_overloaded(&mut refusals, view_count);
+            send_refusals(&self.shared.metrics, refusals);
+        }
+    }
+
+    fn release_refusals(&self) {
+        let (publisher, mut held) = (&self.shared.publisher, self.held_refusals.lock());
+        let mut refusals = held.release_confirmed(publisher.get_publication_count());
+        if !held.is_empty() {
+            let has_ended = self.stopped.is_cancelled();
+            match (has_ended.then(|| EPOCH_END_REASON.into())).or_else(|| self.find_stall()) {
+                Some(reason) => refusals.extend(held.release_as_unavailable(reason)),
+                None => publisher.request_view(),
+            }
+        }
+        drop(held);
+        send_refusals(&self.shared.metrics, refusals);
     }
 
     fn refuse_excess(&self, waiters: Vec<Waiter>, outage: Option<String>) {
@@ -253,8 +275,7 @@ impl Ingress {
             let status = self.convert_refusal(
                 outage.map_or(Refusal::Overloaded(reason.into()), Refusal::Unavailable),
             );
-            send_refusals(
-                &self.shared.metrics,
+            self.refuse_requests(
                 waiters
                     .into_iter()
                     .map(|waiter| (waiter, status.clone()))
@@ -320,7 +341,7 @@ impl Ingress {
             }
             send_receipts(&self.shared.metrics, &view, requests);
         }
-        send_refusals(&self.shared.metrics, refusals);
+        self.refuse_requests(refusals);
     }
 
     fn admit_requests(&self, verified: Vec<(Candidate, Request)>, refusals: &mut Refusals) {
@@ -361,6 +382,7 @@ impl Ingress {
             {
                 let result = result.and_then(|view| self.wait_for_receipt_delay(view));
                 self.answer_requests(&request_ids, result, runtime);
+                self.release_refusals();
                 self.poll_timer.interrupt_wait();
             }
             let load = self.shared.get_status().protocol.load;
@@ -371,7 +393,9 @@ impl Ingress {
             drop(admitted);
             let reason = format!("the request was not decided within {REPLY_TIMEOUT:?}");
             self.answer_requests(&expired, Err(Refusal::Unavailable(reason)), runtime);
+            self.release_refusals();
         }
+        self.release_refusals();
     }
 
     fn answer_requests(
@@ -400,7 +424,7 @@ impl Ingress {
                 let refusals = requests
                     .into_iter()
                     .map(|(waiter, _)| (waiter, status.clone()));
-                send_refusals(&self.shared.metrics, refusals.collect());
+                self.refuse_requests(refusals.collect());
             }
         }
     }

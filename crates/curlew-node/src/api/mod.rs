@@ -3,6 +3,7 @@
 mod admission_delay;
 mod admitted_requests;
 mod epochs;
+mod held_refusals;
 mod ingress;
 mod monitor;
 mod poll_timer;

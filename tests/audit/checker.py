@@ -41,6 +41,7 @@ from audit.history import (
     format_relay_name,
 )
 from audit.origin_checks import ORIGIN_PROMISES, ProvenView, check_leases, check_selections
+from audit.server_checks import KERNEL_PROMISES, OBSERVED_PROMISES, check_servers
 
 PROMISES = (
     "saved",
@@ -65,10 +66,15 @@ PROMISES = (
     "delivery",
     "archive",
     "latency",
+    "readiness",
+    "disk_use",
+    "rate_limit",
     *ORIGIN_PROMISES,
+    *OBSERVED_PROMISES,
+    *KERNEL_PROMISES,
 )
 # A machine without idle cores can break these.
-TIMING_PROMISES = {"latency", "lease_kept"}
+TIMING_PROMISES = {"latency", "lease_kept", "term_kept"}
 # The results that a valid command may have (docs/command-line.md).
 EXIT_CODES = {
     "applied": 0,
@@ -100,8 +106,6 @@ MAX_TIMESTAMP_LEAD_US = 500_000
 CATCH_UP_TIMEOUT_US = 2_000_000
 # The same, once it knows of a newer view.
 TRANSFER_TIMEOUT_US = 10_000_000
-# An overloaded node says so until it has lacked a new certificate for this long (docs/api.md).
-STALE_VIEW_TIMEOUT_US = 600_000
 # A cold start needs 2 s without a new certificate. Clients learn of each one somewhat later.
 MIN_COLD_START_STALL_US = 1_000_000
 
@@ -166,6 +170,7 @@ class Checker:
         check_write_order(history, self._ordered_routes, self._check)
         check_archive(history, self._answers, self._check)
         check_deliveries(history, self._answers, self._check)
+        check_servers(history, self._check)
         check_leases(history, self._origin_views, self._check)
         self.check_counts += check_selections(
             history, self._answers, self._origin_views, self._check
@@ -182,10 +187,7 @@ class Checker:
         """Returns whether `answer` came from an honest server or through a verifying client."""
         if isinstance(answer, SessionRead) or id(answer) in self._accepted_receipt_ids:
             return True
-        return not any(
-            answer.node in attack.nodes and attack.overlaps(answer)
-            for attack in self._history.attacks
-        )
+        return not self._history.is_attacker(answer.node, answer)
 
     def _reject_answer(self, answer: Answer, error: VerificationError) -> None:
         self.check_counts["rejected_answers"] += 1
@@ -413,11 +415,7 @@ class Checker:
                 elif isinstance(call, TableRead):
                     self._check("last_view", call.status == "OK", call, failure)
                 elif isinstance(call, Write) and call.is_authorized:
-                    is_early = call.start_us < isolation.start_us + STALE_VIEW_TIMEOUT_US
-                    is_kept = call.status == "UNAVAILABLE" or (
-                        is_early and call.status == "RESOURCE_EXHAUSTED"
-                    )
-                    self._check("unavailable", is_kept, call, failure)
+                    self._check("unavailable", call.status == "UNAVAILABLE", call, failure)
             for certificate, answer in self._answers:
                 if (
                     isinstance(answer, Call)

@@ -7,6 +7,7 @@ from dataclasses import replace
 
 import pytest
 
+from audit import report
 from audit.deployment import Deployment
 from audit.faulty_proxy import run_proxy
 from audit.processes import TIMEOUT_S
@@ -16,6 +17,13 @@ from curlew import ClientConfig
 def pytest_collection_modifyitems(items):
     """The fault schedules take minutes, so each starts at once, in a worker of its own."""
     items.sort(key=lambda item: item.path.name != "test_promises.py")
+
+
+def pytest_terminal_summary(terminalreporter):
+    if report.check_counts:
+        terminalreporter.section("promises")
+        for promise in report.read_promises():
+            terminalreporter.line(report.format_result(promise))
 
 
 @pytest.hookimpl(tryfirst=True)

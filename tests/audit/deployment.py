@@ -21,7 +21,7 @@ from audit.connection import CALL_ERRORS, Connection
 from audit.formats.certificate import read_unverified_height
 from audit.formats.cluster import Cluster
 from audit.formats.receipt import Outcome, Receipt
-from audit.formats.request import Request, Update
+from audit.formats.request import OperatorKey, Request, Update
 from audit.history import RELAY_NODES, Fault, History, format_relay_name, get_time_us
 from audit.processes import (
     POLL_INTERVAL_S,
@@ -37,6 +37,7 @@ from audit.settings import ALL_NODES, BINARY_DIRECTORY, NODE_COUNT
 # Below the ephemeral ports and the testnet's default base port.
 BASE_PORTS = range(10_000, 17_900)
 MAX_START_ATTEMPT_COUNT = 10
+HTTP_PORT_OFFSET = 600
 RELAY_PORT_OFFSET = 900
 RELAY_REGIONS = (0, 4)
 # Of the second relay.
@@ -70,6 +71,7 @@ class Relay:
         self.grpc_address = f"127.0.0.1:{self.http_port + 1}"
         # Whether the process has confirmed that it holds its ports.
         self.is_listening = False
+        self.launch_prefix: list[str] = []
         self._config_path = config_path
         self._history = history
         self._uptime = Fault(nodes=[])
@@ -93,6 +95,7 @@ class Relay:
                 *("--listen", f"127.0.0.1:{self.http_port}", "--grpc-listen", self.grpc_address),
                 *("--name", self.name, *options),
                 *(f"--label={key}={value}" for key, value in self.labels.items()),
+                launch_prefix=self.launch_prefix,
                 stderr=log,
             )
         assert self._process.stdout
@@ -109,8 +112,10 @@ class Deployment:
         self.config_path = directory / "client.toml"
         self.history = History()
         self.relays: list[Relay] = []
-        self._base_port = 0
+        self.base_port = 0
         self.cluster_path = directory / "cluster.toml"
+        # Precedes the `route add` of each `OrderedWrite`.
+        self.ordered_launch_prefix: list[str] = []
         self._supervisor: asyncio.subprocess.Process | None = None
 
     @property
@@ -119,11 +124,11 @@ class Deployment:
 
     async def start(self, *options: object, operator_count: int = 2) -> None:
         for attempt in range(MAX_START_ATTEMPT_COUNT):
-            self._base_port = select_base_port(attempt)
+            self.base_port = select_base_port(attempt)
             self._supervisor = await start_curlew(
                 *("testnet", "up", "--json", "--directory", self.directory),
                 *("--operators", operator_count),
-                *("--nodes", NODE_COUNT, "--base-port", self._base_port, *options),
+                *("--nodes", NODE_COUNT, "--base-port", self.base_port, *options),
             )
             assert self._supervisor.stdout
             output = json.loads(await self._supervisor.stdout.readline())
@@ -145,7 +150,7 @@ class Deployment:
         for index, region in enumerate(RELAY_REGIONS):
             options = ["--upstream", self.relays[0].grpc_address] if self.relays else []
             config_path = self.get_config_path("relay", region)
-            self.relays.append(Relay(index, config_path, self._base_port, self.history))
+            self.relays.append(Relay(index, config_path, self.base_port, self.history))
             await self.relays[index].restart(*options)
 
     def get_config_path(self, name: str, region: int) -> Path:
@@ -155,10 +160,20 @@ class Deployment:
             fields = tomllib.loads(self.config_path.read_text()) | {
                 "state_directory": path.stem,
                 "region": self.cluster.nodes[region].region,
-                "node_addresses": [f"127.0.{region}.1:{self._base_port + i}" for i in ALL_NODES],
+                "node_addresses": [f"127.0.{region}.1:{self.base_port + i}" for i in ALL_NODES],
             }
             path.write_text(tomli_w.dumps(fields))
         return path
+
+    def get_data_directory(self, node: int) -> Path:
+        return self.directory / f"nodes/{node}/data"
+
+    def get_http_port(self, node: int) -> int:
+        return self.base_port + HTTP_PORT_OFFSET + node
+
+    def load_operator_key(self, operator_id: int) -> OperatorKey:
+        lines = (self.directory / "keys/operators.jsonl").read_text().splitlines()
+        return OperatorKey.parse(json.loads(lines[operator_id]))
 
     def connect_node(self, index: int) -> Connection:
         """Call it inside an event loop."""
@@ -199,6 +214,44 @@ class Deployment:
         )
         return path, output["fingerprint"]
 
+    def build_plan(self) -> dict[str, Any]:
+        """Returns a plan of the next epoch that revokes the testnet's restricted operator."""
+        plan = tomllib.loads(self.cluster_path.read_text())
+        for node in plan["nodes"]:
+            node.pop("boot_nonce", None)
+        return plan | {
+            "epoch": self.cluster.epoch + 1,
+            "previous_hash": self.cluster.cluster_hash.hex(),
+            "starting_root": bytes(32).hex(),
+            "operators": [item for item in plan["operators"] if item["name"] != "restricted"],
+            "signatures": [],
+        }
+
+    def write_plan(self, plan: dict[str, Any]) -> Path:
+        path = self.directory / f"epoch-{plan['epoch']}.toml"
+        path.write_text(tomli_w.dumps(plan))
+        return path
+
+    async def run_coordinator(
+        self, plan_path: Path, key_path: Path | None = None
+    ) -> tuple[int, dict[str, Any]]:
+        exit_code, output = await run_curlew(
+            *("admin", "change-epoch", plan_path, "--config", self.config_path),
+            *("--key", key_path or self.directory / "keys/administrator.toml"),
+        )
+        print(get_time_us(), "change-epoch", output)
+        return exit_code, output
+
+    async def finish_change(self, plan_path: Path) -> None:
+        async def is_changed() -> bool:
+            exit_code, _ = await self.run_coordinator(plan_path)
+            return exit_code == 0
+
+        # After a failure, docs/runbooks.md says to run the command again.
+        await wait_until(f"a change to epoch {self.cluster.epoch + 1}", is_changed)
+        self.cluster_path = plan_path
+        self.history.clusters.append(Cluster.load(plan_path))
+
     async def change_epoch(
         self,
         revoked_credential: str,
@@ -206,39 +259,15 @@ class Deployment:
         collects_tombstones: bool,
         edit_plan: Callable[[dict[str, Any]], None] = lambda _: None,
     ) -> None:
-        """Also revokes the testnet's restricted operator."""
-        plan, epoch = tomllib.loads(self.cluster_path.read_text()), self.cluster.epoch + 1
-        plan |= {
-            "epoch": epoch,
-            "previous_hash": self.cluster.cluster_hash.hex(),
-            "starting_root": bytes(32).hex(),
-            "operators": [item for item in plan["operators"] if item["name"] != "restricted"],
-            "revoked_credentials": sorted([*plan["revoked_credentials"], revoked_credential]),
-            "signatures": [],
-        }
+        plan = self.build_plan()
+        plan["revoked_credentials"] = sorted([*plan["revoked_credentials"], revoked_credential])
         if collects_tombstones:
-            plan["minimum_request_epoch"] = epoch
-        for node in plan["nodes"]:
-            node.pop("boot_nonce", None)
+            plan["minimum_request_epoch"] = plan["epoch"]
         edit_plan(plan)
-        path = self.directory / f"epoch-{epoch}.toml"
-        path.write_text(tomli_w.dumps(plan))
-
-        async def run_coordinator() -> bool:
-            exit_code, output = await run_curlew(
-                *("admin", "change-epoch", path, "--config", self.config_path),
-                *("--key", self.directory / "keys/administrator.toml"),
-            )
-            print(get_time_us(), "change-epoch", output)
-            return exit_code == 0
-
-        # After a failure, docs/runbooks.md says to run the command again.
-        await wait_until(f"a change to epoch {epoch}", run_coordinator)
-        self.cluster_path = path
-        self.history.clusters.append(Cluster.load(path))
+        await self.finish_change(self.write_plan(plan))
 
     def truncate_snapshot(self, node: int) -> None:
-        path = self.directory / f"nodes/{node}/data/snapshot"
+        path = self.get_data_directory(node) / "snapshot"
         os.truncate(path, path.stat().st_size // 2)
 
     async def are_all_nodes_running(self) -> bool:
@@ -246,20 +275,24 @@ class Deployment:
         assert not any(node["exit_message"] for node in nodes), f"a node exited: {nodes}"
         return all(node["state"] == "running" for node in nodes)
 
+    def relaunch_node(self, node: int, program: object, *arguments: object) -> None:
+        """Restarts `node` with this command, which its later restarts use too."""
+        launch = {"program": str(program), "arguments": list(map(str, arguments))}
+        with socket.socket(socket.AF_UNIX) as control:
+            control.settimeout(TIMEOUT_S)
+            # An absolute path may exceed the 107 bytes of a socket address.
+            with chdir(self.directory / "control"):
+                control.connect("socket")
+            control.sendall(json.dumps([1, {"RelaunchNode": [node, launch]}]).encode())
+            control.shutdown(socket.SHUT_WR)
+            with control.makefile() as stream:
+                _, response = json.load(stream)
+        assert "Status" in response, f"relaunch of node {node} failed: {response}"
+
     async def relaunch_as_faulty_nodes(self) -> None:
         """Restarts every node as `curlew-harness faulty-node`, honest until `start_attack`."""
-        launch = {"program": str(BINARY_DIRECTORY / "curlew-harness"), "arguments": ["faulty-node"]}
         for node in ALL_NODES:
-            with socket.socket(socket.AF_UNIX) as control:
-                control.settimeout(TIMEOUT_S)
-                # An absolute path may exceed the 107 bytes of a socket address.
-                with chdir(self.directory / "control"):
-                    control.connect("socket")
-                control.sendall(json.dumps([1, {"RelaunchNode": [node, launch]}]).encode())
-                control.shutdown(socket.SHUT_WR)
-                with control.makefile() as stream:
-                    _, response = json.load(stream)
-            assert "Status" in response, f"relaunch of node {node} failed: {response}"
+            self.relaunch_node(node, BINARY_DIRECTORY / "curlew-harness", "faulty-node")
         await wait_until("all nodes to run", self.are_all_nodes_running)
 
     def start_attack(self, nodes: list[int], behavior: str) -> None:

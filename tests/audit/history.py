@@ -160,6 +160,25 @@ class HealthyPeriod(Interval):
 
 
 @dataclass(kw_only=True)
+class NodeSample(Interval):
+    node: int
+    is_read_ready: bool
+    is_write_ready: bool
+    # Without the `*.damaged` files.
+    disk_bytes: int
+
+
+@dataclass(kw_only=True)
+class Observation(Interval):
+    """An outcome that `promise` determines without the rest of the history."""
+
+    promise: str
+    name: str
+    expected: object
+    actual: object
+
+
+@dataclass(kw_only=True)
 class Fault(Interval):
     nodes: list[int]
 
@@ -206,6 +225,21 @@ class History:
     disk_losses: list[Fault] = field(default_factory=list)
     # The same, with an old disk.
     disk_rollbacks: list[Fault] = field(default_factory=list)
+    node_samples: list[NodeSample] = field(default_factory=list)
+    observations: list[Observation] = field(default_factory=list)
+    # The applied writes of an operator whose `max_updates_per_second` is `rate_limit`.
+    limited_writes: list[Write] = field(default_factory=list)
+    rate_limit: int = 0
+    # The restarts and epoch changes during those writes.
+    burst_renewals: list[Interval] = field(default_factory=list)
+
+    def record_observation(self, promise: str, name: str, expected: object, actual: object) -> None:
+        item = Observation(promise=promise, name=name, expected=expected, actual=actual)
+        item.end_us = item.start_us
+        self.observations.append(item)
+
+    def is_attacker(self, node: int, period: Interval) -> bool:
+        return any(node in attack.nodes and attack.overlaps(period) for attack in self.attacks)
 
     def has_disk_fault(self, node: int, period: Interval) -> bool:
         """Returns whether `node` got an old or an empty disk during `period`."""

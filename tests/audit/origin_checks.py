@@ -64,6 +64,11 @@ class ViewSelector(Selector):
     def list_candidates(self, prefix: Prefix) -> list[Candidate]:
         return self.candidates.get(prefix, [])
 
+    def has_expired_lease(self, candidate: Candidate) -> bool:
+        """A candidate is also stale if its origin has never had a lease."""
+        key = encode_control_key(LEASE_KIND, candidate.origin_id)
+        return candidate.is_stale and bool(self.inputs[key])
+
 
 def omit_kinds(records: dict[bytes, bytes], *kinds: int) -> dict[bytes, bytes]:
     return {key: value for key, value in records.items() if key[0] not in kinds}
@@ -91,7 +96,7 @@ def check_selections(
 ) -> Counter[str]:
     """Checks each read whose nearest proven views, below and above it, determine the selection.
 
-    Returns how many reads were undetermined, and how many had a stale or a drained candidate.
+    Returns how many reads were undetermined, and how many had an expired or a drained candidate.
     """
     views = [view for view in views if isinstance(view.call, CandidateRead)]
     heights = [view.certificate.height for view in views]
@@ -118,7 +123,7 @@ def check_selections(
             expected = prefix and (prefix, selector.select_route(prefix))
             check("selection", match == expected, read, f"{match} for {address}, not {expected}")
             candidates = selector.list_candidates(prefix) if prefix else []
-            counts["stale_selections"] += any(item.is_stale for item in candidates)
+            counts["expired_selections"] += any(map(selector.has_expired_lease, candidates))
             counts["drained_selections"] += any(item.is_drained for item in candidates)
     return counts
 

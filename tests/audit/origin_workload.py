@@ -112,11 +112,18 @@ class OriginWorkload:
         drain = Drain(ORIGIN_IDS["python"], version, is_drained=True)
         requests.append(sign_request([], control=drain))
 
-        async def is_committed(request: Request) -> bool:
-            return (await self._submit_request(request, "default")).status == "OK"
-
         for request in requests:
-            await wait_until("a write of an origin", partial(is_committed, request))
+            await wait_until("a write of an origin", partial(self._is_committed, request))
+
+    async def _is_committed(self, request: Request) -> bool:
+        return (await self._submit_request(request, "default")).status == "OK"
+
+    async def let_lease_expire(self) -> None:
+        """Renews `flapping` once, and returns when the lease clock has passed that lease."""
+        await wait_until("a lease clock", lambda: self._lease_clock_ms > 0)
+        end_ms = self._lease_clock_ms + 1000 * ORIGINS["flapping"]["lease_s"]
+        await wait_until("a renewal", partial(self._is_committed, self._build_renewal("flapping")))
+        await wait_until("the lease to expire", lambda: self._lease_clock_ms > end_ms)
 
     async def wait_for_candidate_proofs(self) -> None:
         """Waits until each node has proven the candidates in a view that was proposed after now."""

@@ -3,7 +3,7 @@
 import asyncio
 import json
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from typing import Any
 
@@ -38,8 +38,11 @@ async def start_process(*arguments: object, **options: Any) -> asyncio.subproces
     )
 
 
-async def start_curlew(*arguments: object, **options: Any) -> asyncio.subprocess.Process:
-    return await start_process(BINARY_DIRECTORY / "curlew", *arguments, **options)
+async def start_curlew(
+    *arguments: object, launch_prefix: Sequence[object] = (), **options: Any
+) -> asyncio.subprocess.Process:
+    """`launch_prefix` is a command that replaces itself with the program."""
+    return await start_process(*launch_prefix, BINARY_DIRECTORY / "curlew", *arguments, **options)
 
 
 async def kill_process(process: asyncio.subprocess.Process | None) -> None:
@@ -50,9 +53,9 @@ async def kill_process(process: asyncio.subprocess.Process | None) -> None:
         await process.communicate()
 
 
-async def run_curlew(*arguments: object) -> tuple[int, dict[str, Any]]:
+async def run_curlew(*arguments: object, **options: Any) -> tuple[int, dict[str, Any]]:
     """Returns the exit code and the JSON output, which has the key `error` after a failure."""
-    process = await start_curlew(*arguments, "--json", stderr=asyncio.subprocess.PIPE)
+    process = await start_curlew(*arguments, "--json", stderr=asyncio.subprocess.PIPE, **options)
     try:
         output, error_output = await process.communicate()
         assert output, f"curlew {arguments} printed no JSON: {error_output!r}"

@@ -13,8 +13,10 @@ from typing import Any
 from audit.archiver import Archiver
 from audit.connection import CALL_ERRORS
 from audit.deployment import Deployment
+from audit.file_probes import probe_foreign_directories
 from audit.formats.certificate import HEADER
 from audit.history import RELAY_NODES, Call, Fault, HealthyPeriod, get_time_us
+from audit.node_sampler import run_sampler
 from audit.origin_workload import OriginWorkload, add_origins
 from audit.processes import run_curlew, wait_until
 from audit.rpc.monitor_pb2 import GetStatusRequest, NodeStatus
@@ -52,31 +54,32 @@ class Scenario:
         self.deployment = deployment
         self.history = deployment.history
         self._archiver = archiver
-        self._workload = Workload(deployment)
-        self._sessions = Sessions(deployment, self._workload)
+        self.workload = Workload(deployment)
+        self._sessions = Sessions(deployment, self.workload)
         self._write_sessions = WriteSessions(deployment)
         self._task_group = task_group
         self._tasks: list[asyncio.Task[None]] = []
         self._max_faulty_count = deployment.cluster.max_faulty_count
         self._attackers: list[int] = []
         self._last_event = "start"
-        for clients in (self._workload, self._sessions, self._write_sessions):
-            self._start_clients(clients.build_clients())
+        for clients in (self.workload, self._sessions, self._write_sessions):
+            self.start_clients(clients.build_clients())
+        self.start_clients([run_sampler(deployment)])
 
-    def _start_clients(self, clients: list[Coroutine[None, None, None]]) -> None:
+    def start_clients(self, clients: list[Coroutine[None, None, None]]) -> None:
         self._tasks += map(self._task_group.create_task, clients)
 
     async def stop_clients(self) -> None:
-        await self._workload.stop_clients(self._tasks)
+        await self.workload.stop_clients(self._tasks)
         self._sessions.verify_receipts()
         await self._archiver.record_changes()
 
-    def _log_event(self, *words: object) -> None:
+    def log_event(self, *words: object) -> None:
         self._last_event = " ".join(map(str, words))
         print(get_time_us(), self._last_event)
 
     async def run_command(self, *arguments: object) -> None:
-        self._log_event(*arguments)
+        self.log_event(*arguments)
         if arguments[0] == "partition":
             regions = list(map(int, str(arguments[1]).split(",")))
             self.history.partitions.append(Fault(nodes=list_region_nodes(regions)))
@@ -132,9 +135,32 @@ class Scenario:
 
         await wait_until("a write to be delivered to both relays", is_delivered)
 
+    async def wait_for_ordered_writes(self) -> None:
+        """Waits until each interface has completed a new write of the sequential writer."""
+        writes, index = self.history.ordered_writes, len(self.history.ordered_writes) + 1
+        await wait_until(
+            "a sequential write through each interface",
+            lambda: len({write.session for write in writes[index:] if write.height}) == 3,
+        )
+
+    async def wait_until_ready(self, nodes: list[int], *, is_write_ready: bool = True) -> None:
+        """Waits for a new sample of each node that is ready for reads, and has `is_write_ready`."""
+        samples, index = self.history.node_samples, len(self.history.node_samples) + 1
+        await wait_until(
+            f"nodes {nodes} to be ready for reads, with {is_write_ready=}",
+            lambda: {
+                sample.node
+                for sample in samples[index:]
+                if sample.is_read_ready and sample.is_write_ready == is_write_ready
+            }.issuperset(nodes),
+        )
+
+    async def fetch_term(self) -> int:
+        return max(status.term for status in await self._fetch_statuses())
+
     async def _fetch_statuses(self) -> Sequence[NodeStatus]:
         return [
-            await self._workload.connections[node].get_status(GetStatusRequest())
+            await self.workload.connections[node].get_status(GetStatusRequest())
             for node in self._list_honest_nodes()
         ]
 
@@ -168,13 +194,13 @@ class Scenario:
                 self.wait_for_calls(self._list_honest_nodes()), self.wait_for_delivery()
             )
             await self.wait_for_sessions(FOLLOWER_SESSIONS)
-            await self._workload.probe_next_epoch(self._list_honest_nodes())
+            await self.workload.probe_next_epoch(self._list_honest_nodes())
 
-    async def select_nodes(self, node_count: int | None = None) -> list[int]:
+    async def select_nodes(self, node_count: int | None = None, first_offset: int = 0) -> list[int]:
         """Returns the proposer and nodes in the regions of the following terms; by default f."""
         proposer = max(await self._fetch_statuses(), key=lambda status: status.term).proposer
         offsets = range(node_count or self._max_faulty_count)
-        return [(proposer + offset) % NODE_COUNT for offset in offsets]
+        return [(proposer + first_offset + offset) % NODE_COUNT for offset in offsets]
 
     async def _partition_proposer_regions(self, region_count: int, *options: str) -> list[int]:
         regions = [node % REGION_COUNT for node in await self.select_nodes(region_count)]
@@ -233,6 +259,22 @@ class Scenario:
         await self.run_command("heal")
         await self.wait_for_recovery()
 
+    async def isolate_regions(self, regions: list[int]) -> None:
+        nodes = list_region_nodes(regions)
+        await self.wait_until_ready(nodes)
+        await self.run_command("partition", ",".join(map(str, regions)))
+        async with self._record_healthy_period(regions), self._record_isolation(nodes, 5):
+            await self.wait_until_ready(nodes, is_write_ready=False)
+        await self.run_command("heal")
+        await self.wait_for_recovery()
+        await self.wait_until_ready(nodes)
+
+    async def probe_foreign_directories(self) -> None:
+        await asyncio.gather(self.run_command("kill", 0), self.deployment.relays[0].stop())
+        await probe_foreign_directories(self.deployment, 0)
+        await asyncio.gather(self.run_command("restart", 0), self._restart_relay())
+        await self.wait_for_recovery()
+
     async def split_without_quorum(self, min_duration_s: int = 0) -> None:
         """Of 8 nodes, the larger side has 2f + 1 = 5, which is one less than the quorum."""
         await self._partition_proposer_regions(5)
@@ -251,7 +293,7 @@ class Scenario:
         async def has_witnesses() -> bool:
             nodes = self._list_honest_nodes(list_region_nodes([relay.region]))
             calls = [
-                self._workload.connections[node].list_relays(ListRelaysRequest()) for node in nodes
+                self.workload.connections[node].list_relays(ListRelaysRequest()) for node in nodes
             ]
             replies = await asyncio.gather(*calls)
             return sum(relay.name.encode() in reply.reports for reply in replies) >= 2
@@ -260,7 +302,7 @@ class Scenario:
         await self._restart_relay(must_be_fresh=True)
         await wait_until(f"two nodes of other regions to list {relay.name}", has_witnesses)
         await self.wait_for_delivery()
-        self._log_event("pause", relay.name)
+        self.log_event("pause", relay.name)
         relay.set_paused(True)
         outage = Fault(nodes=[relay.node])
         self.history.relay_outages.append(outage)
@@ -285,7 +327,7 @@ class Scenario:
             ("empty", self.history.disk_losses),
         ):
             await self.wait_for_delivery()
-            self._log_event("restart", relay.name, "--disk", name)
+            self.log_event("restart", relay.name, "--disk", name)
             await relay.stop()
             faults.append(Fault(nodes=[relay.node]))
             shutil.rmtree(relay.data_directory)
@@ -403,14 +445,15 @@ class Scenario:
 
     async def start_origins(self) -> None:
         await self.change_epoch(collects_tombstones=False, edit_plan=add_origins)
-        origins = OriginWorkload(self.deployment, self._workload)
-        self._start_clients(origins.build_clients())
+        origins = OriginWorkload(self.deployment, self.workload)
+        self.start_clients(origins.build_clients())
         await origins.write_inactive_candidates()
+        await origins.let_lease_expire()
         # The checker judges a selection only between two proofs of the same candidates.
         await origins.wait_for_candidate_proofs()
         await self.wait_for_sessions({"selecting-python"})
         await origins.wait_for_candidate_proofs()
-        self._start_clients(origins.build_random_writers())
+        self.start_clients(origins.build_random_writers())
         await self.wait_for_sessions({"selecting-watch", "selecting-python"})
 
     async def change_epoch(
@@ -426,14 +469,14 @@ class Scenario:
         honest_nodes = self._list_honest_nodes()
 
         async def is_credential_accepted() -> bool:
-            calls = await self._workload.probe_credential(revoked_path, honest_nodes[0])
+            calls = await self.workload.probe_credential(revoked_path, honest_nodes[0])
             return all(call.status == "OK" for call in calls)
 
         await wait_until("the credential to work before its revocation", is_credential_accepted)
         killed_nodes = [] if self._attackers else await self.select_nodes()
         if killed_nodes:
             await self.run_command("kill", *killed_nodes)
-        self._log_event("change-epoch", f"{collects_tombstones=}")
+        self.log_event("change-epoch", f"{collects_tombstones=}")
         await deployment.change_epoch(
             fingerprint, collects_tombstones=collects_tombstones, edit_plan=edit_plan
         )
@@ -443,7 +486,7 @@ class Scenario:
             await self._restart_with_empty_disks(killed_nodes[:1])
         await self.wait_for_recovery()
         probes = [
-            self._workload.probe_credential(path, node)
+            self.workload.probe_credential(path, node)
             for path in (revoked_path, foreign_path)
             for node in honest_nodes
         ]
@@ -455,9 +498,9 @@ class Scenario:
         await self.wait_until_voting()
         await self.wait_for_calls(ALL_NODES)
 
-    async def start_attack(self, behavior: str) -> None:
-        nodes = self._attackers = await self.select_nodes()
-        self._log_event(behavior, *nodes)
+    async def start_attack(self, behavior: str, first_offset: int = 0) -> None:
+        nodes = self._attackers = await self.select_nodes(first_offset=first_offset)
+        self.log_event(behavior, *nodes)
         self.history.attacks.append(Fault(nodes=nodes))
         self.deployment.start_attack(nodes, behavior)
         async with self._record_healthy_period():

@@ -100,9 +100,13 @@ def format_next_hops(route: Route, separator: str) -> str:
 
 
 def fetch_lookup(port: int, address: Address) -> Output:
-    with closing(http.client.HTTPConnection("127.0.0.1", port, TIMEOUT_S)) as connection:
+    return fetch_json("127.0.0.1", port, f"/v1/lookup/{address}")
+
+
+def fetch_json(host: str, port: int, path: str) -> Output:
+    with closing(http.client.HTTPConnection(host, port, TIMEOUT_S)) as connection:
         try:
-            connection.request("GET", f"/v1/lookup/{address}")
+            connection.request("GET", path)
             return dict(json.load(connection.getresponse()))
         except (OSError, http.client.HTTPException) as error:
             return {"error": str(error)}

@@ -1,6 +1,5 @@
 """Shows that each check can fail, on histories signed with a quorum of known keys."""
 
-import re
 from dataclasses import replace
 from ipaddress import ip_address, ip_network
 from pathlib import Path
@@ -24,6 +23,8 @@ from audit.history import (
     Fault,
     HealthyPeriod,
     History,
+    Interval,
+    NodeSample,
     OrderedWrite,
     SelectionRead,
     SessionRead,
@@ -31,6 +32,8 @@ from audit.history import (
     TimedWrite,
     Write,
 )
+from audit.report import read_promises
+from audit.server_checks import KERNEL_PROMISES, OBSERVED_PROMISES
 from audit.sessions import classify_output
 
 # Every node's secret key is 1.
@@ -217,6 +220,23 @@ def add_undelivered_view(history):
     add_table_read(history, -2, 27, 4, SAVED_TABLE)
 
 
+def add_early_overload(history):
+    history.writes[1] = replace(
+        history.writes[1], status="RESOURCE_EXHAUSTED", **build_interval(10)
+    )
+
+
+def add_node_sample(history, time_s, **fields):
+    defaults = {"node": 1, "is_read_ready": True, "is_write_ready": True, "disk_bytes": 0}
+    history.node_samples.append(NodeSample(**defaults | fields, **build_interval(time_s)))
+
+
+def add_limited_writes(history, *times_s):
+    history.limited_writes += [
+        Write(node=0, records=[(A, LOW)], **build_interval(time_s)) for time_s in times_s
+    ]
+
+
 def build_history():
     """Returns a correct history, in which the view with sequence N is proposed at N seconds."""
     history = History(
@@ -239,12 +259,18 @@ def build_history():
         isolations=[Fault(nodes=[1], start_us=10 * 10**6, end_us=20 * 10**6)],
         disk_losses=[Fault(nodes=[2], start_us=11 * 10**6)],
         disk_rollbacks=[Fault(nodes=[0], start_us=7 * 10**6)],
-        attacks=[Fault(nodes=[3], start_us=0)],
+        attacks=[Fault(nodes=[3], start_us=10**6)],
+        rate_limit=1,
         relay_outages=[Fault(nodes=[-1], start_us=8 * 10**6, end_us=10 * 10**6)],
         ordered_key=A,
         origin_prefixes=[ORIGIN_PREFIX],
         lease_keepers={1: 0},
     )
+    add_node_sample(history, 0)
+    add_node_sample(history, 14, is_write_ready=False)
+    add_limited_writes(history, 5)
+    for promise in (*OBSERVED_PROMISES, *KERNEL_PROMISES):
+        history.record_observation(promise, "", 0, 0)
     history.writes.append(replace(history.writes[0], node=3, proof=b"invalid"))
     add_table_read(history, 1, 13, 4, SAVED_TABLE)
     add_table_read(history, 1, 5, 4, SAVED_TABLE)
@@ -286,6 +312,15 @@ def test_selection_between_views_that_differ_is_undetermined(clocks_s):
     add_selection(history, ROUTE, build_origin_table(lower_s), build_origin_table(upper_s, lease_s))
     checker = Checker(history)
     assert (checker.violations, checker.check_counts["undetermined_selections"]) == ({}, 1)
+
+
+def test_restart_renews_one_burst():
+    history = build_history()
+    history.burst_renewals.append(Interval(**build_interval(5)))
+    add_limited_writes(history, 5, 5, 5, 5)
+    assert Checker(history).violations == {}
+    add_limited_writes(history, 5)
+    assert "rate_limit" in Checker(history).violations
 
 
 def test_collected_tombstone_is_no_violation():
@@ -360,6 +395,17 @@ VIOLATIONS = [
     ("lease_clock", lambda history: add_clock_gain(history, 15)),
     ("lease_clock", lambda history: add_clock_gain(history, 10, outage_nodes=[1, 2])),
     ("lease_kept", lambda history: add_clock_gain(history, 11)),
+    ("unavailable", add_early_overload),
+    ("readiness", lambda history: add_node_sample(history, 14)),
+    ("readiness", lambda history: add_node_sample(history, 11, is_read_ready=False)),
+    ("readiness", lambda history: add_node_sample(history, 12, node=2)),
+    ("disk_use", lambda history: add_node_sample(history, 0, disk_bytes=18 << 20)),
+    ("rate_limit", lambda history: add_limited_writes(history, 5, 5, 5)),
+    ("rate_limit", lambda history: add_limited_writes(history, *[6, 7, 8, 9] * 2)),
+    *(
+        (promise, lambda history, promise=promise: history.record_observation(promise, "", 0, 1))
+        for promise in (*OBSERVED_PROMISES, *KERNEL_PROMISES)
+    ),
     ("latency", lambda history: setattr(history.timed_writes[0], "end_us", 2_000_001)),
 ]
 
@@ -401,12 +447,8 @@ def test_every_promise_has_a_violation_case():
 
 def test_documented_evidence_exists():
     root = Path(__file__).parents[2]
-    text = (root / "docs/promises.md").read_text()
-    rows = [row.split("|") for row in re.findall(r"^\| [A-Z]\d.*", text, re.MULTILINE)]
-    checks, tests = (
-        {name for row in rows for name in re.findall(r"`(\w+)`", row[column])}
-        for column in (-3, -2)
-    )
+    checks = {name for promise in read_promises() for name in promise.checks}
+    tests = {name for promise in read_promises() for name in promise.rust_tests}
     paths = [*root.glob("crates/**/*.rs"), *root.glob("testing/**/*.rs")]
     source = "".join(path.read_text() for path in paths)
     assert checks == set(PROMISES)

@@ -2,10 +2,12 @@
 
 import asyncio
 from collections import Counter
+from functools import partial
 from statistics import median
 
 import pytest
 
+from audit import report
 from audit.checker import (
     COLLUDING_OPERATOR_ID,
     PROMISES,
@@ -13,9 +15,13 @@ from audit.checker import (
     Checker,
     list_latencies_us,
 )
+from audit.file_probes import probe_evidence
 from audit.formats.table import encode_key
+from audit.host_schedule import HOUR_S, HostSchedule
 from audit.origin_checks import ORIGIN_PROMISES
+from audit.processes import wait_until
 from audit.scenario import FOLLOWER_SESSIONS, start_scenario
+from audit.server_checks import KERNEL_PROMISES, OBSERVED_PROMISES
 from audit.settings import ALL_NODES, CHECKS_LATENCY
 from audit.slow_catch_up import record_slow_catch_up
 from audit.timed_writer import WRITE_TIMEOUT_S
@@ -90,6 +96,8 @@ def check_promises(directory, inject_faults, operator_count=2):
             await asyncio.sleep(WRITE_TIMEOUT_S)
 
     history, checker = run_audit(directory, run_scenario, operator_count)
+    report.check_counts.update(checker.check_counts)
+    report.violation_counts.update({name: len(items) for name, items in checker.violations.items()})
     assert checker.violations.keys() - (set() if CHECKS_LATENCY else TIMING_PROMISES) == set()
     if CHECKS_LATENCY:
         assert checker.check_counts["latency"] == len(history.healthy_periods)
@@ -120,7 +128,35 @@ def test_promises_hold_under_crashes_partitions_and_disk_faults(tmp_path):
         await scenario.kill_all_nodes_and_roll_back_disk()
 
     checker = check_promises(tmp_path, inject_faults)
-    assert list_unchecked_promises(checker) == list(ORIGIN_PROMISES)
+    assert set(list_unchecked_promises(checker)) == {
+        *("rate_limit", *ORIGIN_PROMISES, *OBSERVED_PROMISES, *KERNEL_PROMISES)
+    }
+
+
+@pytest.mark.xdist_group("rollback")
+def test_promises_hold_under_power_loss_and_clock_faults(tmp_path):
+    async def inject_faults(scenario):
+        schedule = HostSchedule(scenario)
+        await schedule.move_to_hosts()
+        await schedule.cut_power_repeatedly()
+        await schedule.step_proposer_clocks(HOUR_S)
+        await schedule.step_proposer_clocks(-HOUR_S)
+        await schedule.step_proposer_clocks(HOUR_S, cuts_power=True)
+        await schedule.skew_all_clocks()
+        assert schedule.changed_file_count > 0
+
+    check_promises(tmp_path, inject_faults)
+
+
+@pytest.mark.xdist_group("rollback")
+def test_checker_detects_power_loss_on_disks_that_ignore_syncs(tmp_path):
+    async def inject_faults(scenario):
+        schedule = HostSchedule(scenario)
+        await schedule.move_to_hosts()
+        await schedule.cut_power_after_ignored_syncs()
+
+    _, checker = run_audit(tmp_path, inject_faults)
+    assert {"saved", "node_monotonic"} <= checker.violations.keys()
 
 
 def test_promises_hold_with_origins(tmp_path):
@@ -141,7 +177,7 @@ def test_promises_hold_with_origins(tmp_path):
 
     writes = []
     checker = check_promises(tmp_path, inject_faults)
-    names = [*ORIGIN_PROMISES, "stale_selections", "drained_selections"]
+    names = [*ORIGIN_PROMISES, "expired_selections", "drained_selections"]
     assert [name for name in names if not checker.check_counts[name]] == []
     # A collection of the epochs before the current one expires no request in flight.
     assert "FAILED_PRECONDITION" not in {write.status for write in writes if write.is_authorized}
@@ -165,6 +201,7 @@ def test_promises_hold_with_byzantine_nodes(tmp_path):
             await scenario.start_attack(behavior)
             await scenario.reinstall_attackers()
         await scenario.start_attack("equivocate")
+        await wait_until("evidence", partial(probe_evidence, scenario.deployment))
         await scenario.split_without_quorum()
         await scenario.inject_random_faults()
         await scenario.change_epoch(collects_tombstones=False)

@@ -37,6 +37,14 @@ TIMED_PREFIXES = list(IPv4Network("100.64.0.0/25").subnets(new_prefix=32))
 TIMED_ROUTE = Route((IPv4Address("192.0.2.1"),))
 # Sequential writes set the first, and writes that wait for the relays the second.
 ORDERED_PREFIX, DELIVERED_PREFIX = IPv4Network("100.65.0.0/23").subnets()
+# An operator with a low rate limit sets the first, and `route revert` undoes changes of the second.
+LIMITED_PREFIXES = list(IPv4Network("100.66.0.0/25").subnets(new_prefix=32))
+REVERTED_PREFIXES: list[Prefix] = [IPv4Network(f"100.67.{index}.0/24") for index in range(6)]
+# Their routes are compared with a kernel table. The last covers the relay's path to the nodes.
+KERNEL_PREFIXES = [
+    *IPv4Network("100.68.0.0/21").subnets(new_prefix=24),
+    IPv4Network("100.69.0.0/16"),
+]
 # These have candidates of several origins. The first covers the others of its family.
 ORIGIN_PREFIXES: list[Prefix] = [
     ip_network(text)
@@ -49,6 +57,7 @@ FORBIDDEN_PREFIXES = [IPv4Network("198.51.100.0/25"), IPv4Network("198.18.0.0/15
 UNPAIRED_PREFIXES: list[Prefix] = [COVERING_PREFIX, *CONTENDED_PREFIXES, *COMMAND_PREFIXES]
 UNPAIRED_PREFIXES += [RESTRICTED_PREFIX, *FORBIDDEN_PREFIXES, *TIMED_PREFIXES]
 UNPAIRED_PREFIXES += [ORDERED_PREFIX, DELIVERED_PREFIX, *ORIGIN_PREFIXES]
+UNPAIRED_PREFIXES += [*LIMITED_PREFIXES, *REVERTED_PREFIXES, *KERNEL_PREFIXES]
 # A table read also names this many unused pairs, which requests may set while it is in flight.
 READ_AHEAD_PAIR_COUNT = 100
 ROUTE_COUNT = 4096

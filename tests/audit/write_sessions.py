@@ -56,6 +56,7 @@ class WriteSessions:
         _, output = await run_curlew(
             *("route", "add", ORDERED_PREFIX, "--next-hop", NEXT_HOP, "--metric", metric),
             *("--config", config_path),
+            launch_prefix=self._deployment.ordered_launch_prefix,
         )
         return parse_result(output)
 

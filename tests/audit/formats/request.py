@@ -163,7 +163,11 @@ class OperatorKey:
 
     @classmethod
     def load(cls, path: Path) -> Self:
-        fields = tomllib.loads(path.read_text())
+        return cls.parse(path.read_text())
+
+    @classmethod
+    def parse(cls, text: str) -> Self:
+        fields = tomllib.loads(text)
         check_format_version("operator key file", fields["format_version"])
         secret = Ed25519PrivateKey.from_private_bytes(bytes.fromhex(fields["operator_secret"]))
         return cls(fields["operator_id"], secret)

@@ -11,6 +11,7 @@ use super::export::{
     EXPORT_HEADER, FILTER_COLUMN_START, LAST_PREFIX_COLUMN_START, ORIGIN_EXPORT_HEADER, Omissions,
 };
 use super::lines::{Line, Lines, has_next_hop_value};
+use super::parse_ahead::parse_ahead;
 use super::route_list::RouteList;
 use super::{FileFormat, MAX_QUOTED_CHARACTERS, RouteFile, parse_field, parse_metric, quote_value};
 
@@ -98,6 +99,7 @@ impl FieldReader {
         later_lines: impl Iterator<Item = Result<Line>>,
     ) -> Result<Vec<&str>> {
         let mut later_lines = later_lines.take(MAX_CONTINUATION_LINE_COUNT);
+        self.parser.reset();
         self.bytes.clear();
         self.ends.clear();
         let mut has_ended = self.parse_line(&line.text);
@@ -243,7 +245,10 @@ fn parse_header(line: &str, delimiter: char) -> Result<Vec<Column>> {
 
 /// Moves the filter and the last prefix out of `line`, if that is the header of an export.
 fn extract_omissions(mut line: Line, omissions: &mut Omissions) -> Result<Line> {
-    if !line.text.contains(": ") || !has_prefix_name(&line.text) {
+    if memchr::memchr(b' ', line.text.as_bytes()).is_none()
+        || !line.text.contains(": ")
+        || !has_prefix_name(&line.text)
+    {
         return Ok(line);
     }
     let delimiter = find_delimiter(&line.text);
@@ -280,52 +285,98 @@ fn extract_omissions(mut line: Line, omissions: &mut Omissions) -> Result<Line> 
     Ok(line)
 }
 
+struct Row {
+    prefix: Prefix,
+    route: Route,
+    origin: String,
+    field_count: usize,
+}
+
+struct RowParser<'a> {
+    layout: &'a Layout,
+    default_route: Option<&'a Route>,
+    reader: FieldReader,
+    cache: RouteCache,
+}
+
+impl RowParser<'_> {
+    /// Returns `None` for a comment, a header or a row without values.
+    fn parse_line(
+        &mut self,
+        line: &Line,
+        later_lines: impl Iterator<Item = Result<Line>>,
+    ) -> Result<Option<Row>> {
+        let layout = self.layout;
+        if is_comment(line, Some(layout)) || layout.header.as_ref() == Some(&line.text) {
+            return Ok(None);
+        }
+        let mut fields = self.reader.read_fields(line, later_lines)?;
+        remove_comment_fields(&mut fields, &layout.columns);
+        parse_row(
+            &fields,
+            &layout.columns,
+            self.default_route,
+            &mut self.cache,
+        )
+    }
+}
+
 pub(super) fn read_rows(input: impl BufRead, default_route: Option<&Route>) -> Result<RouteFile> {
-    let (mut omissions, mut unterminated_prefix) = (Omissions::default(), None);
+    let mut omissions = Omissions::default();
     let mut lines = Lines::new(input).map(|line| extract_omissions(line?, &mut omissions));
     let (layout, first_rows) = detect_layout(&mut lines)?;
-    let (mut routes, mut previous_field_count) = (RouteList::new("line"), 0);
-    let (mut reader, mut cache) = (FieldReader::new(layout.delimiter), RouteCache::default());
-    let mut lines = first_rows.into_iter().map(Ok).chain(lines);
-    let mut read_row = |line: &Line, later_lines: &mut dyn Iterator<Item = Result<Line>>| {
-        if is_comment(line, Some(&layout)) || layout.header.as_ref() == Some(&line.text) {
-            return Ok(None);
-        }
-        let mut fields = reader.read_fields(line, later_lines)?;
-        remove_comment_fields(&mut fields, &layout.columns);
-        let Some((prefix, route, origin)) =
-            parse_row(&fields, &layout.columns, default_route, &mut cache)?
-        else {
-            return Ok(None);
-        };
-        // A cut inside the last field of a shortened row can leave another valid address.
-        ensure!(
-            line.has_line_ending || fields.len() >= previous_field_count,
-            "the file seems truncated: its last row has {} fields, expected \
-             {previous_field_count}; if the row is complete, add a line ending",
-            fields.len()
-        );
-        previous_field_count = fields.len();
-        if !line.has_line_ending
-            && matches!(
-                layout.header.as_deref(),
-                Some(EXPORT_HEADER | ORIGIN_EXPORT_HEADER)
-            )
-        {
-            unterminated_prefix = Some(prefix);
-        }
-        route.check_next_hops()?;
-        Ok(Some((prefix, route, origin.to_owned())))
+    let lines = first_rows.into_iter().map(Ok).chain(lines);
+    let build_parser = || RowParser {
+        layout: &layout,
+        default_route,
+        reader: FieldReader::new(layout.delimiter),
+        cache: RouteCache::default(),
     };
-    while let Some(line) = lines.next().transpose()? {
-        if let Some((prefix, route, origin)) =
-            read_row(&line, &mut lines).with_context(|| line.format_position())?
-        {
-            routes.add_route(prefix, route, &origin, line.number)?;
+    let (routes, unterminated_prefix) = std::thread::scope(|scope| {
+        // A row that is invalid, or has several lines, is parsed again with the lines after it.
+        let lines = parse_ahead(scope, lines, || {
+            let mut parser = build_parser();
+            move |line: &Line| parser.parse_line(line, std::iter::empty()).ok()
+        });
+        collect_rows(lines, build_parser())
+    })?;
+    let is_export = matches!(
+        layout.header.as_deref(),
+        Some(EXPORT_HEADER | ORIGIN_EXPORT_HEADER)
+    );
+    omissions.unterminated_prefix = unterminated_prefix.filter(|_| is_export);
+    routes.into_route_file(FileFormat::Csv, omissions)
+}
+
+/// Also returns the prefix of a last row without a line ending.
+fn collect_rows(
+    mut lines: impl Iterator<Item = (Result<Line>, Option<Option<Row>>)>,
+    mut parser: RowParser,
+) -> Result<(RouteList, Option<Prefix>)> {
+    let mut routes = RouteList::new("line");
+    let (mut previous_field_count, mut unterminated_prefix) = (0, None);
+    while let Some((line, parsed)) = lines.next() {
+        let (line, later_lines) = (line?, lines.by_ref().map(|(line, _)| line));
+        let check_row = |row: Row| {
+            // A cut inside the last field of a shortened row can leave another valid address.
+            ensure!(
+                line.has_line_ending || row.field_count >= previous_field_count,
+                "the file seems truncated: its last row has {} fields, expected \
+                 {previous_field_count}; if the row is complete, add a line ending",
+                row.field_count
+            );
+            row.route.check_next_hops()?;
+            Ok(row)
+        };
+        let result = (parsed.map_or_else(|| parser.parse_line(&line, later_lines), Ok))
+            .and_then(|row| row.map(check_row).transpose());
+        if let Some(row) = result.with_context(|| line.format_position())? {
+            previous_field_count = row.field_count;
+            unterminated_prefix = (!line.has_line_ending).then_some(row.prefix);
+            routes.add_route(row.prefix, row.route, &row.origin, line.number)?;
         }
     }
-    omissions.unterminated_prefix = unterminated_prefix;
-    routes.into_route_file(FileFormat::Csv, omissions)
+    Ok((routes, unterminated_prefix))
 }
 
 /// Removes a trailing comment. A `#` is left to fail as a value if a later value column may hold one.
@@ -348,12 +399,12 @@ fn remove_comment_fields(fields: &mut Vec<&str>, columns: &[Column]) {
 }
 
 /// Returns `None` for a row without values.
-fn parse_row<'a>(
-    fields: &[&'a str],
+fn parse_row(
+    fields: &[&str],
     columns: &[Column],
     default_route: Option<&Route>,
     cache: &mut RouteCache,
-) -> Result<Option<(Prefix, Route, &'a str)>> {
+) -> Result<Option<Row>> {
     let (mut prefix, mut next_hops, mut metric, mut origin) = ("", "", "", "");
     for (index, field) in fields.iter().map(|field| trim_field(field)).enumerate() {
         match columns.get(index).unwrap_or(&Column::Unnamed) {
@@ -396,7 +447,12 @@ fn parse_row<'a>(
         !origin.is_empty() || !columns.contains(&Column::Origin),
         "prefix {prefix} has no origin, expected a name such as default"
     );
-    Ok(Some((prefix, route, origin)))
+    Ok(Some(Row {
+        prefix,
+        route,
+        origin: origin.to_owned(),
+        field_count: fields.len(),
+    }))
 }
 
 /// The routes of recent `next_hop` fields. Rows with equal fields share one list of next hops.

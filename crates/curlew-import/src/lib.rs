@@ -10,6 +10,7 @@ mod export;
 mod json;
 mod lines;
 mod mrt;
+mod parse_ahead;
 mod route_list;
 #[cfg(test)]
 mod tests;

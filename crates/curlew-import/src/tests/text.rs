@@ -525,3 +525,23 @@ fn split_rows_by_origin_and_move_none_into_default() {
         assert_eq!(split_origins(text, target).as_deref(), expected);
     }
 }
+
+#[test]
+fn read_large_csv_with_rows_of_several_lines_and_name_first_error() {
+    let format_row = |index: u32| {
+        let comment = ["", "\"two\nlines\"", "\"a\n\"\"b\n\""][index as usize % 3];
+        let (high, low) = (index / 256, index % 256);
+        format!("10.{high}.{low}.0/24,192.0.2.1,{index},{comment}\n")
+    };
+    let mut rows = Vec::from_iter((0..60_000).map(format_row));
+    let join_rows = |rows: &[String]| format!("prefix,next_hop,metric,comment\n{}", rows.concat());
+    let file = read_contents(join_rows(&rows), None).unwrap();
+    let metrics = (file.routes.iter()).map(|(_, route)| route.as_ref().unwrap().get_metric());
+    assert!(metrics.eq(0..60_000));
+
+    // Three rows have six lines.
+    for index in [30_000, 33_000] {
+        rows[index] = "10.0.0.0/8,gateway,0,\n".into();
+    }
+    assert_error(join_rows(&rows), &["line 60002: ", "\"gateway\""]);
+}

@@ -53,6 +53,8 @@ pub struct ConfigurationHistory {
     /// Held by the first of concurrent calls of [`Self::fetch_epoch`].
     fetch_turn: Arc<tokio::sync::Mutex<()>>,
     created_at: Instant,
+    /// The directory held all files at `created_at`.
+    was_stored: bool,
     /// When each epoch was added that is later than those of `created_at`.
     learned_at: Arc<Mutex<BTreeMap<u64, Instant>>>,
 }
@@ -72,6 +74,7 @@ impl ConfigurationHistory {
             failure_policy: Arc::default(),
             fetch_turn: Arc::default(),
             created_at: Instant::now(),
+            was_stored: false,
             learned_at: Arc::default(),
         }
     }
@@ -106,6 +109,17 @@ impl ConfigurationHistory {
         history
     }
 
+    /// Like [`Self::load`]. If `directory` has a copy of `trusted_path`, that is not parsed again.
+    pub(crate) fn load_with_path(trusted: Cluster, trusted_path: &Path, directory: &Path) -> Self {
+        let [name, _] = get_file_names(trusted.get_file().cluster_id, trusted.get_epoch());
+        let [copy, original] =
+            [&directory.join(name), trusted_path].map(|path| std::fs::read(path).ok());
+        Self {
+            was_stored: copy.is_some() && copy == original,
+            ..Self::load(trusted, directory)
+        }
+    }
+
     /// Stores the known files, and lets the history advance while they cannot be stored. A thread then
     /// repeats the attempt.
     pub fn use_directory_as_cache(&self) {
@@ -114,7 +128,7 @@ impl ConfigurationHistory {
             is_retrying: false.into(),
         });
         // These files are also in `cluster_file` or were read from the directory, so no warning is due.
-        if self.store_known_files().is_err() {
+        if !self.was_stored && self.store_known_files().is_err() {
             self.retry_storing();
         }
     }

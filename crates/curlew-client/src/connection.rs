@@ -113,7 +113,11 @@ impl Connector {
             .clone()
             .filter(|_| pinned_node.is_none());
         let connector = Self {
-            history: ConfigurationHistory::load(trusted.clone(), &config.state_directory),
+            history: ConfigurationHistory::load_with_path(
+                trusted.clone(),
+                &config.cluster_file,
+                &config.state_directory,
+            ),
             reader_region: Some(config.region.as_str().into()),
             ..Self::new(Arc::new(trusted), credential, addresses)?
         };

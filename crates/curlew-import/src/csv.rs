@@ -365,7 +365,6 @@ fn collect_rows(
                  {previous_field_count}; if the row is complete, add a line ending",
                 row.field_count
             );
-            row.route.check_next_hops()?;
             Ok(row)
         };
         let result = (parsed.map_or_else(|| parser.parse_line(&line, later_lines), Ok))
@@ -447,6 +446,7 @@ fn parse_row(
         !origin.is_empty() || !columns.contains(&Column::Origin),
         "prefix {prefix} has no origin, expected a name such as default"
     );
+    route.check_next_hops()?;
     Ok(Some(Row {
         prefix,
         route,

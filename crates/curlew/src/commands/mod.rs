@@ -110,7 +110,19 @@ fn dispatch_command(command: Command, options: &GlobalOptions) -> anyhow::Result
 
 /// Runs `future` on a new runtime, and abandons the tasks that it leaves behind.
 pub fn block_on<T>(future: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
-    let runtime = tokio::runtime::Runtime::new()?;
+    block_on_threads(usize::MAX, future)
+}
+
+/// Like [`block_on`], with at most `max_thread_count` worker threads.
+pub fn block_on_threads<T>(
+    max_thread_count: usize,
+    future: impl Future<Output = anyhow::Result<T>>,
+) -> anyhow::Result<T> {
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let runtime = (tokio::runtime::Builder::new_multi_thread())
+        .worker_threads(core_count.min(max_thread_count))
+        .enable_all()
+        .build()?;
     let result = runtime.block_on(future);
     runtime.shutdown_background();
     result

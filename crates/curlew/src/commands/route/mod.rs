@@ -30,10 +30,13 @@ use serde_json::{Value, json};
 pub use self::clear::clear_origin;
 pub use self::drain::check_replacement;
 pub use self::origins::{describe_origin, format_origin_suffix};
-use super::block_on;
+use super::block_on_threads;
 use crate::GlobalOptions;
 use crate::exit::Failure;
 use crate::output::{join_items, start_storage_warnings};
+
+/// Each thread delays the start of a command, and a stream or an import keeps fewer busy.
+const MAX_WORKER_THREAD_COUNT: usize = 6;
 
 #[derive(Subcommand)]
 pub enum RouteCommand {
@@ -126,7 +129,7 @@ pub fn run_route(command: RouteCommand, options: &GlobalOptions) -> anyhow::Resu
         stream::block_resume_signal()?;
     }
     start_storage_warnings();
-    block_on(async {
+    block_on_threads(MAX_WORKER_THREAD_COUNT, async {
         match command {
             RouteCommand::Add {
                 prefix,

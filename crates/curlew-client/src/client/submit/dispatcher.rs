@@ -186,7 +186,7 @@ impl Dispatcher {
     fn remove_attempt(&mut self, index: StreamIndex, tag: Tag) -> Option<Attempt> {
         let attempt = self.set.streams.get_mut(index)?.state.remove_attempt(tag)?;
         if let Some(pending) = self.requests.get_mut(tag) {
-            pending.holder_count -= u8::from(!attempt.is_lost);
+            pending.holders &= !(1 << index);
         }
         if self.requests.has_queued() {
             (self.requests.ready_operators).insert(attempt.request.get_author());
@@ -338,7 +338,7 @@ impl Dispatcher {
             self.requests.remove(tag);
             return self.commands.push(Command::Fail(tag, error));
         }
-        if pending.holder_count == 0 {
+        if pending.holders == 0 {
             self.requests.enqueue(tag);
         }
         let is_oldest = self.requests.requests.keys().next() == Some(&tag);
@@ -390,7 +390,7 @@ impl Dispatcher {
             request: request.clone(),
             sent_at: now,
             started_at: now + handshake_delay + compute_size_delay(&request),
-            is_first: pending.holder_count == 0,
+            is_first: pending.holders == 0,
             is_lost: false,
             has_proof: false,
             is_repeated: false,
@@ -398,7 +398,7 @@ impl Dispatcher {
         // A refusal does not restart the timer, since each faulty node could refuse just in time.
         let timeout_at = attempt.started_at + HEDGE_TIMEOUT + round_trip;
         let hedge_at = *pending.hedge_at.get_or_insert(timeout_at);
-        pending.holder_count += 1;
+        pending.holders |= 1 << index;
         stream.state.insert_attempt(tag, attempt);
         self.commands.push(Command::Send(index, tag, request));
         self.schedule_sweep(hedge_at.max(now + SWEEP_INTERVAL).min(timeout_at));
@@ -411,7 +411,7 @@ impl Dispatcher {
         if self.set.selector.is_failing(index) {
             let attempts = &mut self.set.streams[index].state.attempts;
             attempts.get_mut(&tag)?.is_lost = true;
-            self.requests.get_mut(tag)?.holder_count -= 1;
+            self.requests.get_mut(tag)?.holders &= !(1 << index);
         }
         Some(())
     }
@@ -553,7 +553,8 @@ impl Dispatcher {
             if !std::mem::replace(&mut attempt.is_lost, true)
                 && let Some(pending) = self.requests.get_mut(tag)
             {
-                pending.holder_count -= 1;
+                pending.holders &= !(1 << index);
+                pending.is_moved = true;
             }
         }
     }
@@ -572,7 +573,7 @@ impl Dispatcher {
             let hedge_at = pending
                 .hedge_at
                 .map_or(pending.deadline, |time| time + margin);
-            if now >= pending.deadline.min(hedge_at) || pending.holder_count == 0 || is_outage {
+            if now >= pending.deadline.min(hedge_at) || pending.holders == 0 || is_outage {
                 due_tags.push(tag);
             }
             let due_at = hedge_at.max(now + SWEEP_INTERVAL).min(pending.deadline);
@@ -587,33 +588,37 @@ impl Dispatcher {
             true => FREELY_HEDGED_REQUEST_COUNT,
             false => 1,
         };
-        let held = (self.requests.requests.iter()).filter(|(_, pending)| pending.holder_count > 0);
+        let held = (self.requests.requests.iter()).filter(|(_, pending)| pending.holders != 0);
         let oldest_tags = Vec::from_iter(held.map(|(&tag, _)| tag).take(max_count));
+        let responsive_streams = self.set.find_responsive_streams(now);
         for tag in due_tags {
             self.confirm_denial(tag, now);
-            let pending = &self.requests.requests[&tag];
+            let (pending, is_oldest) = (&self.requests.requests[&tag], oldest_tags.contains(&tag));
+            // In a stall all nodes respond, and a few copies suffice to show that it is none.
+            let is_acknowledged = pending.holders & responsive_streams != 0 && !pending.is_moved;
             if now >= pending.deadline
                 || (is_outage
-                    && pending.holder_count == 0
+                    && pending.holders == 0
                     && now >= pending.submitted_at + PROMISED_LATENCY)
             {
                 self.fail_request(tag, now);
-            } else if pending.holder_count == 0 {
+            } else if pending.holders == 0 {
                 self.requests.enqueue(tag);
-            } else if !is_outage && (!is_slow || oldest_tags.contains(&tag)) {
-                self.hedge_request(tag, oldest_tags.contains(&tag), now);
+            } else if !is_outage && (is_oldest || !(is_slow || is_acknowledged)) {
+                self.hedge_request(tag, is_oldest, is_acknowledged, now);
             }
         }
     }
 
-    fn hedge_request(&mut self, tag: Tag, is_oldest: bool, now: Instant) -> Option<()> {
+    fn hedge_request(
+        &mut self,
+        tag: Tag,
+        is_oldest: bool,
+        is_acknowledged: bool,
+        now: Instant,
+    ) -> Option<()> {
         let (pending, started_at) = (&self.requests.requests[&tag], self.set.started_at);
-        let (cost, elapsed) = (pending.request.get_cost(), now - started_at);
-        // In a stall all nodes respond, and a few copies suffice to show that it is none.
-        let is_acknowledged = self.set.is_acknowledged(tag, now);
-        if is_acknowledged && !is_oldest {
-            return None;
-        }
+        let (cost, elapsed) = (pending.cost, now - started_at);
         // On a slow link, one copy per transfer is free.
         let may_be_free = is_oldest
             && !(self.hedge_budget.free_copy_at)
@@ -659,7 +664,7 @@ impl Dispatcher {
         let refusal = (pending.failures.as_ref())
             .and_then(|failures| failures.find_refusal(self.set.is_holding(tag)));
         let error = refusal.unwrap_or_else(|| {
-            if has_quorum && (pending.holder_count == 0 || pending.is_retry) {
+            if has_quorum && (pending.holders == 0 || pending.is_retry) {
                 return Error::Overloaded(
                     "no node had capacity for the request before its deadline".into(),
                 );
@@ -673,7 +678,7 @@ impl Dispatcher {
     fn send_queued(&mut self, operator: Author, now: Instant) {
         while let Some((tag, is_backlog)) = self.requests.get_next_queued(operator, now) {
             let pending = &self.requests.requests[&tag];
-            let (cost, is_new) = (pending.request.get_cost(), pending.hedge_at.is_none());
+            let (cost, is_new) = (pending.cost, pending.hedge_at.is_none());
             let is_idle =
                 || (self.set.streams.iter()).all(|stream| stream.state.attempts.is_empty());
             if is_backlog && self.backlog_budget < cost && !is_idle() {

@@ -32,8 +32,11 @@ pub struct PendingRequest {
     pub hedged_at: Option<Instant>,
     /// A node has refused the request as overloaded.
     pub is_retry: bool,
-    /// The streams for whose answer the request waits.
-    pub holder_count: u8,
+    /// The streams for whose answer the request waits, one bit each.
+    pub holders: u16,
+    /// A stream has lost the request.
+    pub is_moved: bool,
+    pub cost: usize,
     pub is_queued: bool,
     pub failures: Option<Box<Failures>>,
 }
@@ -95,6 +98,7 @@ impl PendingRequests {
         self.max_transfer_delay += compute_max_transfer_delay(request.get_update_count());
         let pending = PendingRequest {
             version,
+            cost: request.get_cost(),
             request,
             submitted_at: now,
             deadline,
@@ -102,7 +106,8 @@ impl PendingRequests {
             hedge_at: None,
             hedged_at: None,
             is_retry: false,
-            holder_count: 0,
+            holders: 0,
+            is_moved: false,
             is_queued: false,
             failures: None,
         };

@@ -133,7 +133,7 @@ impl StreamSet {
     /// Returns the time from which the stream's oldest unanswered request is late.
     pub fn get_timeout(&self, index: StreamIndex, now: Instant) -> Option<Instant> {
         Some(
-            self.streams[index].state.get_oldest_start()?
+            self.streams[index].state.oldest_start?
                 + self
                     .selector
                     .get_hedge_timeout(index, now - self.started_at),
@@ -177,12 +177,11 @@ impl StreamSet {
         (self.streams.iter()).any(|stream| stream.state.attempts.contains_key(&tag))
     }
 
-    /// Whether a node that responds holds the request with `tag`, and none has lost it.
-    pub fn is_acknowledged(&self, tag: Tag, now: Instant) -> bool {
-        let mut holders = (self.streams.iter())
-            .filter_map(|Stream { state, .. }| Some((state, state.attempts.get(&tag)?)));
-        holders.clone().all(|(_, attempt)| !attempt.is_lost)
-            && holders.any(|(state, _)| state.is_responsive(now))
+    /// Returns one bit for each stream whose node has responded recently.
+    pub fn find_responsive_streams(&self, now: Instant) -> u16 {
+        let get_bit =
+            |(index, stream): (_, &Stream)| u16::from(stream.state.is_responsive(now)) << index;
+        self.streams.iter().enumerate().map(get_bit).sum()
     }
 
     /// Returns the stream that the next request should probe, since it may be faster than the best.

@@ -41,6 +41,8 @@ pub struct StreamState {
     pub attempts: HashMap<Tag, Attempt>,
     /// The `sent_at` and tag of each attempt, in that order. Only the first is surely unanswered.
     send_order: VecDeque<(Instant, Tag)>,
+    /// The start of the oldest attempt's timers.
+    pub oldest_start: Option<Instant>,
     operators: HashMap<Author, Operator>,
     /// A request from the first time has committed on another stream. So this node must answer all
     /// attempts up to that one by the second time.
@@ -92,6 +94,7 @@ impl StreamState {
         let request = &attempt.request;
         self.operators.entry(request.get_author()).or_default().cost += request.get_cost();
         self.send_order.push_back((attempt.sent_at, tag));
+        self.oldest_start.get_or_insert(attempt.started_at);
         self.attempts.insert(tag, attempt);
     }
 
@@ -103,6 +106,7 @@ impl StreamState {
         };
         while self.send_order.pop_front_if(is_answered).is_some() {}
         let oldest = self.send_order.front();
+        self.oldest_start = oldest.map(|(_, tag)| self.attempts[tag].started_at);
         (self.loss_timer).take_if(|(until, _)| oldest.is_none_or(|(sent_at, _)| sent_at > until));
         Some(attempt)
     }
@@ -110,11 +114,6 @@ impl StreamState {
     /// Returns the tags of the attempts, the oldest first. A tag may be repeated or answered.
     pub fn list_tags(&self) -> Vec<Tag> {
         self.send_order.iter().map(|&(_, tag)| tag).collect()
-    }
-
-    /// Returns the start of the oldest attempt's timers.
-    pub fn get_oldest_start(&self) -> Option<Instant> {
-        Some(self.attempts[&self.send_order.front()?.1].started_at)
     }
 
     /// Expects the answers to all attempts up to `sent_until` by `due_at`.

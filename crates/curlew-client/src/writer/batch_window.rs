@@ -25,6 +25,8 @@ pub struct BatchWindow {
     bulk_permit_count: usize,
     /// When a request last got a receipt or a refusal.
     progressed_at: Mutex<Instant>,
+    /// The same for a bulk request.
+    bulk_progressed_at: Mutex<Option<Instant>>,
 }
 
 impl BatchWindow {
@@ -37,6 +39,7 @@ impl BatchWindow {
             bulk_permits: Semaphore::new(bulk_permit_count),
             bulk_permit_count,
             progressed_at: Mutex::new(Instant::now()),
+            bulk_progressed_at: Mutex::default(),
         }
     }
 
@@ -66,8 +69,20 @@ impl BatchWindow {
         )
     }
 
-    pub fn record_progress(&self) {
-        *self.progressed_at.lock() = Instant::now();
+    /// The nodes pace bulk requests by refusing them, so none fails while others get results.
+    pub fn extend_deadline(&self, deadline: Instant, update_count: usize) -> Instant {
+        let timeout = self.timeout + UPDATE_DELAY * update_count as u32;
+        (self.bulk_progressed_at.lock())
+            .filter(|_| update_count >= MIN_BULK_UPDATE_COUNT)
+            .map_or(deadline, |time| deadline.max(time + timeout))
+    }
+
+    pub fn record_progress(&self, update_count: usize) {
+        let now = Instant::now();
+        *self.progressed_at.lock() = now;
+        if update_count >= MIN_BULK_UPDATE_COUNT {
+            *self.bulk_progressed_at.lock() = Some(now);
+        }
     }
 }
 
@@ -108,7 +123,17 @@ mod tests {
         assert_eq!(window.compute_deadline(issued_at), issued_at + TIMEOUT);
         std::thread::sleep(Duration::from_millis(1));
         let answered_at = Instant::now();
-        window.record_progress();
+        window.record_progress(1);
         assert!(window.compute_deadline(issued_at) >= answered_at + TIMEOUT);
+    }
+
+    #[test]
+    fn extend_deadline_of_bulk_request_only_after_result_of_another() {
+        let (window, deadline) = (BatchWindow::new(TIMEOUT, 10), Instant::now());
+        window.record_progress(1);
+        assert_eq!(window.extend_deadline(deadline, 10_000), deadline);
+        window.record_progress(10_000);
+        assert!(window.extend_deadline(deadline, 10_000) > deadline + TIMEOUT);
+        assert_eq!(window.extend_deadline(deadline, 1), deadline);
     }
 }

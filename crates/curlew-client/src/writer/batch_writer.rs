@@ -67,7 +67,8 @@ impl Client {
 impl BatchWriter {
     /// Starts a task on the current runtime. It ends when the last clone of the result is dropped.
     ///
-    /// A call fails after `timeout` without a receipt, plus Δ per 1,000 updates in flight.
+    /// A call fails after `timeout` without a receipt, plus Δ per 1,000 updates in flight. A bulk
+    /// request's timeout starts again whenever another one gets its result.
     pub fn start(writer: Writer, timeout: Duration) -> Self {
         let rate_limit = (writer.get_client().get_cluster())
             .get_operator(writer.get_key().get_operator_id())
@@ -231,12 +232,13 @@ impl Submitter {
             let reason = "nothing was signed: the earlier requests got no receipt in time";
             return Err(Error::Unavailable(reason.into()));
         }
-        let mut retries = Retries::new(deadline);
+        let (mut retries, update_count) = (Retries::new(deadline), write.changes.len());
         loop {
-            let result = self.writer.submit_write(write, Some(deadline)).await;
+            let result = (self.writer.submit_write(write, Some(retries.deadline))).await;
             if !result.as_ref().is_err_and(is_transient) {
-                self.window.record_progress();
+                self.window.record_progress(update_count);
             }
+            retries.deadline = self.window.extend_deadline(retries.deadline, update_count);
             if !retries.wait_for_retry(result.as_ref().err()).await {
                 return result;
             }

@@ -15,7 +15,7 @@ pub fn is_transient(error: &Error) -> bool {
 }
 
 pub struct Retries {
-    deadline: Instant,
+    pub deadline: Instant,
     backoff: Backoff,
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use curlew_protocol::Event;
 use curlew_table::Table;
-use curlew_types::{NodeIndex, SealReply, View, verify_requests};
+use curlew_types::{NodeIndex, SealReply, View, verify_certificate, verify_requests};
 
 use super::engine::Task;
 use super::{EpochChange, ProcessIndex, Simulator};
@@ -29,7 +29,14 @@ impl Simulator {
 
     /// Returns the reply of `node` if a coordinator would accept it, and the newest view of any reply.
     pub(super) fn find_valid_reply(&self, node: NodeIndex) -> Option<(&SealAnswer, &View)> {
-        let views = (self.seal_replies.values()).filter_map(|answer| answer.view.as_ref());
+        // A faulty node can publish a forged view, which the coordinator's verification refuses.
+        let views = self.seal_replies.iter().filter_map(|(node, answer)| {
+            answer.view.as_ref().filter(|view| {
+                self.get_honest_nodes().contains(*node)
+                    || verify_certificate(view.get_certificate().to_wire(), &self.keys.cluster)
+                        .is_ok()
+            })
+        });
         let view = views.max_by_key(|view| view.get_height())?;
         let answer = self.seal_replies.get(&node)?;
         let is_valid = answer.reply.decided_height <= view.get_height()

@@ -100,6 +100,12 @@ impl Pacemaker {
         self.elections.get_share_check_deadline()
     }
 
+    /// Returns when the proposer counts as silent, if that time is still to come.
+    pub fn find_silence_deadline(&self, context: &Context) -> Option<Duration> {
+        Some(self.takeover.get_silence_start(context) + context.scale_timeout(SILENCE_TIMEOUT))
+            .filter(|deadline| context.now < *deadline)
+    }
+
     pub fn record_proposer_message(&mut self, context: &Context) {
         self.takeover.record_proposer_message(context.now);
     }
@@ -231,8 +237,7 @@ impl Pacemaker {
             && !self.takeover.was_descheduled(context.now)
         {
             Some(SILENCE_COMPLAINT)
-        } else if (self.progress_at.is_none()
-            || context.now >= self.restarted_at.max(heard_at) + SILENCE_TIMEOUT)
+        } else if self.progress_at.is_none()
             && !(links.get_reachable() - links.get_restarting_peers() - links.get_blocked_peers())
                 .contains(proposer)
         {

@@ -54,6 +54,8 @@ pub(crate) struct Placement {
     failures: Vec<Backoff>,
     /// When each region last had no voter. After a failure, it must have one for a while: a slow disk has fast syncs too.
     voterless_at: Vec<Duration>,
+    /// When the standby last voted, or its region had no node to replace it.
+    standby_seen_at: Duration,
 }
 
 impl Placement {
@@ -75,6 +77,7 @@ impl Placement {
             moves: Backoff::default(),
             failures: vec![Backoff::default(); region_count],
             voterless_at: vec![Duration::ZERO; region_count],
+            standby_seen_at: Duration::ZERO,
             cluster,
         }
     }
@@ -98,6 +101,7 @@ impl Placement {
         if self.preferred_term.take() == Some(term) {
             self.moves.record_event(context.now);
         }
+        self.standby_seen_at = context.now;
         let is_move = matches!(
             Candidates::from_term(&self.cluster, term),
             Candidates::Inside(_)
@@ -153,6 +157,11 @@ impl Placement {
                 *time = now;
             }
         }
+        if context.get_standby().is_none_or(|standby| {
+            voters.contains(standby) || (voters & context.get_region_members(standby)).len() < 2
+        }) {
+            self.standby_seen_at = now;
+        }
         self.preferred_term = may_move.then(|| self.find_better_term(context)).flatten();
     }
 
@@ -191,9 +200,12 @@ impl Placement {
             .filter_map(|region| Some((region, model.score_region(region)?)))
             .min_by(|left, right| left.1.total_cmp(&right.1))?;
         let gain_ms = model.score_region(current_region)? - best_ms;
-        (gain_ms >= MIN_PLACEMENT_GAIN.as_secs_f64() * 1000.0).then(|| {
-            Candidates::Inside(best_region).find_next_term(&self.cluster, context.get_term())
-        })
+        let region = match gain_ms >= MIN_PLACEMENT_GAIN.as_secs_f64() * 1000.0 {
+            true => best_region,
+            false if context.now >= self.standby_seen_at + EXCLUSION_INTERVAL => current_region,
+            false => return None,
+        };
+        Some(Candidates::Inside(region).find_next_term(&self.cluster, context.get_term()))
     }
 }
 

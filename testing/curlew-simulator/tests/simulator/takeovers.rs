@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use curlew_protocol::message::{Message, get_range};
+use curlew_protocol::tuning::EXCLUSION_INTERVAL;
 use curlew_simulator::{Config, Fault, Simulator, build_update};
 use curlew_types::{NodeIndex, NodeSet};
 
@@ -54,6 +55,24 @@ fn commit_forward_of_killed_proposer_without_election_or_nack() -> Result<()> {
         assert_eq!(
             (get_term(&simulator), counters.nack_count),
             (term, previous.nack_count)
+        );
+    }
+    Ok(())
+}
+
+#[test]
+fn replace_standby_that_stays_down_if_region_has_another_node() -> Result<()> {
+    for (node_count, seed, is_change_expected) in [(16, 0, false), (40, 0, true), (40, 1, true)] {
+        let (mut simulator, proposer) = start_cluster(Config::new(node_count, seed))?;
+        let term = get_term(&simulator);
+        simulator.apply_fault(NodeSet::from_node(proposer), Fault::Kill)?;
+        simulator.run_for(EXCLUSION_INTERVAL - SECOND)?;
+        assert_eq!(get_term(&simulator), term);
+        simulator.run_for(20 * SECOND)?;
+        assert_eq!(get_term(&simulator) > term, is_change_expected);
+        assert_eq!(
+            simulator.get_proposer_pair().contains(proposer),
+            !is_change_expected
         );
     }
     Ok(())

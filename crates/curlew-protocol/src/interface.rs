@@ -42,6 +42,9 @@ pub trait StateMachine: Send {
     /// Returns the monotonic time at which [`Event::Timer`] is due. It may be in the past.
     fn get_deadline(&self) -> Duration;
     fn get_status(&self) -> Status;
+    fn get_counters(&self) -> Counters {
+        self.get_status().counters
+    }
     /// Returns the undecided requests that the node has voted for.
     fn list_pending_requests(&self) -> Vec<Request>;
 }
@@ -220,6 +223,8 @@ pub struct Counters {
     pub vote_count: u64,
     pub nack_count: u64,
     pub adoption_count: u64,
+    /// Requests that have been joined into the table of a proposal, each time that they were.
+    pub joined_request_count: u64,
     pub term_change_count: u64,
     /// Changes of the proposer within a term.
     pub takeover_count: u64,

@@ -3,7 +3,7 @@
 //! A node never builds on the proposer's base. Its own decided table is at least that base, so the
 //! roots are equal exactly if the proposed table dominates the decided one.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use curlew_table::Table;
 use curlew_types::{Adoption, Certificate, Change, Hash, Header, Height, Request, View};
@@ -51,10 +51,6 @@ impl ProposalChain {
 
     pub fn get_base_height(&self) -> Height {
         self.base_height
-    }
-
-    pub fn get_entry_count(&self) -> usize {
-        self.entries.len()
     }
 
     pub fn get_base_table(&self) -> &Table {
@@ -106,6 +102,21 @@ impl ProposalChain {
     pub fn iter_batches_above(&self, height: Height) -> impl Iterator<Item = &Batch> {
         let entries = (self.entries.iter().rev()).take_while(|entry| entry.header.height > height);
         (self.batches.values().rev()).take(entries.map(|entry| entry.batch_count).sum())
+    }
+
+    /// Returns the highest height whose table adds only some of `batches` to the table at `parent`.
+    /// Joins commute, so `batches` give the same table on top of either.
+    pub fn find_reusable_height(&self, parent: Height, batches: &[Batch]) -> Height {
+        if parent == self.get_tip_height() {
+            return parent;
+        }
+        let ids = BTreeSet::from_iter(batches.iter().map(Batch::get_id));
+        let mut joined_ids = self.batches.keys();
+        let reusable = self.entries.iter().take_while(|entry| {
+            (joined_ids.by_ref().take(entry.batch_count))
+                .all(|id| entry.header.height <= parent || ids.contains(id))
+        });
+        (reusable.map(|entry| entry.header.height)).fold(parent, Height::max)
     }
 
     /// Drops the entries above `height`.

@@ -122,9 +122,8 @@ impl Safety {
     /// Iterates over the batches that are pending or in the chain, each once.
     pub fn iter_undecided_batches(&self) -> impl Iterator<Item = &Batch> {
         let built = self.chain.get_batches();
-        (self.acceptor.get_pending().values())
-            .filter(|batch| !built.contains_key(&batch.get_id()))
-            .chain(built.values())
+        let pending = self.acceptor.get_pending().values();
+        (built.values()).chain(pending.filter(|batch| !built.contains_key(&batch.get_id())))
     }
 
     pub fn get_undecided_batch(&self, id: &BatchId) -> Option<&Batch> {

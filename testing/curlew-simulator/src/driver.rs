@@ -139,7 +139,9 @@ impl Simulator {
         }
         costs::charge_event(&event);
         let is_timer = matches!(event, Event::Timer);
+        let joined_count = running.machine.get_counters().joined_request_count;
         let actions = running.machine.handle_event(now, event);
+        costs::charge_joins(running.machine.get_counters().joined_request_count - joined_count);
         actions.iter().for_each(costs::charge_action);
         let mut has_left_fence = false;
 

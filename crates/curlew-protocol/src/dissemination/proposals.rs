@@ -251,12 +251,14 @@ impl Dissemination {
         signed: &SignedProposal,
     ) -> Result<bool, Misbehavior> {
         let height = signed.header.height;
-        // Of an earlier range, only what a stored proposal builds on may enter the chain.
-        let is_ancestor = (self.proposals.iter_after(height).next())
-            .is_some_and(|stored| stored.signed.parent >= height);
+        // Of an earlier range, only what a stored proposal builds on may enter the chain. One below the tip
+        // does not, unless it gets a certificate.
+        let is_needed = height < safety.get_chain().get_tip_height()
+            || (self.proposals.iter_after(height).next())
+                .is_some_and(|stored| stored.signed.parent >= height);
         let is_current = (height.epoch, height.term)
             == (context.cluster.get_epoch(), context.get_term())
-            && (get_range(height) == context.get_range() || is_ancestor)
+            && (get_range(height) == context.get_range() || is_needed)
             && height > safety.get_decided().get_height();
         let Some(proposer) = (context.term.as_ref())
             .and_then(|term| term.get_owner(get_range(height)))

@@ -75,11 +75,11 @@ impl Dissemination {
             proposer.pacing.skip_tick(context.now);
             return None;
         }
-        Some(
-            chain.get_tip_height() != proposer.get_height()
-                || chain.get_entry_count() >= MAX_UNCERTIFIED_PROPOSAL_COUNT
-                || (chain.get_tip()).is_some_and(|tip| tip.table.get_root() != tip.header.root),
-        )
+        let is_restart = chain.get_tip_height() != proposer.get_height()
+            || proposer.uncertified_count >= MAX_UNCERTIFIED_PROPOSAL_COUNT
+            || (chain.get_tip()).is_some_and(|tip| tip.table.get_root() != tip.header.root);
+        proposer.uncertified_count = proposer.uncertified_count * usize::from(!is_restart) + 1;
+        Some(is_restart)
     }
 
     /// Returns the height for a proposal of `cost`. At the end of its range, after months, this node

@@ -159,6 +159,7 @@ impl Dissemination {
         self.aggregation.remove_finished(context, height);
         if let Some(proposer) = &mut self.proposer {
             proposer.pacing.record_certificate(height);
+            proposer.uncertified_count = 0;
         }
         self.share_conflicting_proposal(
             context,

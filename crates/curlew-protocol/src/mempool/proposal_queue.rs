@@ -233,16 +233,20 @@ impl ProposalQueue {
     }
 
     /// Starts again from the decided view. This node's undecided batches keep their ids, since the
-    /// voters hold most of them, and go into one proposal, since the voters would nack a part.
+    /// voters hold most of them. Those of the chain need no join, so they all go into the first proposal.
     pub fn restart(&mut self, safety: &Safety, now: Duration) {
         let mut previous = std::mem::take(self);
         let reported = Vec::from_iter(std::iter::from_fn(|| previous.pop_reported()));
         let decided = safety.get_decided().get_table();
         let unproposed =
             (previous.own_batches.iter().chain(&reported)).map(|(batch, cost)| (batch, *cost));
-        let undecided = safety.iter_undecided_batches().map(|batch| (batch, 0));
+        let joined = safety.get_chain().get_batches();
+        let undecided = safety.iter_undecided_batches().map(|batch| {
+            let is_joined = joined.contains_key(&batch.get_id());
+            (batch, compute_join_cost(batch) * usize::from(!is_joined))
+        });
         for (batch, cost) in undecided.chain(unproposed) {
-            if !batch.is_dominated_by(decided) {
+            if cost == 0 || !batch.is_dominated_by(decided) {
                 for request in batch.get_requests() {
                     self.tracker.insert(request, None, now);
                 }

@@ -12,6 +12,7 @@ use curlew_safety::Safety;
 use curlew_types::{Height, NodeSet, Request};
 use rand::RngExt;
 
+use crate::Counters;
 use crate::DurableState;
 use crate::Role;
 use crate::catch_up::CatchUp;
@@ -415,6 +416,10 @@ impl StateMachine for Replica {
 
     fn list_pending_requests(&self) -> Vec<Request> {
         self.safety.iter_pending_requests().cloned().collect()
+    }
+
+    fn get_counters(&self) -> Counters {
+        self.context.counters
     }
 
     fn get_status(&self) -> Status {

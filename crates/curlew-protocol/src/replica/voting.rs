@@ -74,6 +74,19 @@ impl Replica {
         self.update_backlog();
     }
 
+    /// Drops what the table at `parent` and `batches` lack. A new term thus repeats no join.
+    fn prepare_chain(&mut self, parent: Height, batches: &[Batch]) {
+        let chain = self.safety.get_chain();
+        let height = chain.find_reusable_height(parent, batches);
+        if height < chain.get_tip_height() {
+            self.truncate_chain(height);
+        }
+        let joined = self.safety.get_chain().get_batches();
+        let added = (batches.iter()).filter(|batch| !joined.contains_key(&batch.get_id()));
+        self.context.counters.joined_request_count +=
+            (added.map(|batch| batch.get_requests().len() as u64)).sum::<u64>();
+    }
+
     /// Builds the next stored proposal: one per event, so that its vote leaves before the next build.
     pub(super) fn build_next_proposal(&mut self) {
         let store = self.mempool.lend_store();
@@ -81,9 +94,7 @@ impl Replica {
         let Some((signed, batches)) = next else {
             return;
         };
-        if signed.parent != self.safety.get_chain().get_tip_height() {
-            self.truncate_chain(signed.parent);
-        }
+        self.prepare_chain(signed.parent, &batches);
         self.safety.extend_chain(&batches, |_| signed.header);
         self.handle_built_proposal(&signed, &batches);
     }
@@ -141,13 +152,14 @@ impl Replica {
 
     fn propose_batches(&mut self) -> Option<()> {
         let (chain, has_quorum) = (self.safety.get_chain(), self.links.has_quorum());
+        let mut parent = chain.get_tip_height();
         if (self.dissemination).begin_proposal(&self.context, chain, has_quorum)? {
-            self.mempool
-                .restart_proposals(&self.safety, self.context.now);
-            self.clear_chain();
+            parent = chain.get_base_height();
+            (self.mempool).restart_proposals(&self.safety, self.context.now);
         }
-        let (batches, context) = (self.mempool.take_proposal(), &mut self.context);
-        let parent = self.safety.get_chain().get_tip_height();
+        let batches = self.mempool.take_proposal();
+        self.prepare_chain(parent, &batches);
+        let context = &mut self.context;
         let cost = batches.iter().map(Batch::compute_cost).sum();
         let height = self.dissemination.allocate_height(context, cost)?;
         self.pacemaker.record_proposer_message(context);

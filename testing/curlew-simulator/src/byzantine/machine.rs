@@ -149,6 +149,10 @@ impl StateMachine for FaultyNode {
         self.replica.list_pending_requests()
     }
 
+    fn get_counters(&self) -> curlew_protocol::Counters {
+        self.replica.get_counters()
+    }
+
     fn get_status(&self) -> Status {
         self.replica.get_status()
     }

@@ -124,7 +124,12 @@ pub fn charge_event(event: &Event) {
     }
 }
 
-/// A node logs each update that it joins.
+/// Charges each request as one with a single update.
+pub fn charge_joins(request_count: u64) {
+    charge_time((REQUEST_BOOKKEEPING + UPDATE_JOIN) * request_count as u32);
+}
+
+/// Charges a request's further updates. A node logs each update that it joins.
 pub fn charge_action(action: &Action) {
     let charge_request = |request: &WireRequest| {
         let update_count = request.get_update_count();
@@ -132,7 +137,7 @@ pub fn charge_action(action: &Action) {
             ..SORTED_UPDATE_COUNT => UPDATE_JOIN,
             _ => SORTED_UPDATE_JOIN,
         };
-        charge_time(REQUEST_BOOKKEEPING + update_join * update_count as u32)
+        charge_time(update_join * (update_count as u32).saturating_sub(1))
     };
     if let Action::Persist(
         LogRecord::Vote { requests, .. }

@@ -8,8 +8,8 @@ use curlew_simulator::{Config, Fault, Simulator, build_update};
 use curlew_types::{NodeIndex, NodeSet};
 
 use crate::{
-    COMMIT_TIMEOUT, SECOND, TIMEOUT, commit_update, get_region_peers, get_term, restart_nodes,
-    select_others, start_cluster,
+    COMMIT_TIMEOUT, SECOND, TIMEOUT, certify_term, commit_update, find_failover_term,
+    get_region_peers, get_term, restart_nodes, select_others, start_cluster,
 };
 
 /// Cuts one link, and kills the proposer or the fourth node. Returns a node at the cut.
@@ -112,13 +112,29 @@ fn sign_only_term_votes(simulator: &mut Simulator, node: NodeIndex) -> Result<()
     simulator.mark_faulty(node)
 }
 
+/// The term outlasts the 1,024 proposals that a node stores, since a hung disk stops the elections.
+/// Empty proposals have even sequences.
 #[test]
-fn let_returning_node_vote_after_long_cut_without_certificate() -> Result<()> {
-    let (mut simulator, _, honest) = start_long_cut(sign_only_term_votes)?;
-    // More than the 1,024 proposals that a node stores, at four per second.
-    simulator.run_for(300 * SECOND)?;
+fn let_returning_node_vote_in_long_term_without_certificate() -> Result<()> {
+    let (mut simulator, proposer) = start_cluster(Config::new(4, 1))?;
+    let honest = certify_term(&simulator, find_failover_term(&simulator))
+        .get_proposer(&simulator.get_keys().cluster);
+    let others = simulator.get_all_processes() - NodeSet::from_iter([proposer, honest]);
+    for (node, fault) in others
+        .iter()
+        .zip([Fault::SetSyncDelay(None), Fault::Isolate])
+    {
+        simulator.apply_fault(NodeSet::from_node(node), fault)?;
+        simulator.run_for(5 * SECOND)?;
+    }
+    simulator.wait_until(2_000 * SECOND, |simulator| {
+        (simulator.get_status(honest)).is_some_and(|status| status.signed_height.sequence > 2_100)
+    })?;
+    let term = get_term(&simulator);
     simulator.apply_fault(simulator.get_all_processes(), Fault::Heal)?;
-    commit_update(&mut simulator, honest, COMMIT_TIMEOUT).map(drop)
+    let view = commit_update(&mut simulator, honest, COMMIT_TIMEOUT)?;
+    assert_eq!(view.get_height().term, term);
+    Ok(())
 }
 
 /// Returns a cluster whose terms have failed for 400 s, and the proposer of a term that has just begun.

@@ -304,3 +304,27 @@ fn commit_although_quorum_needs_slow_disks() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn join_each_request_once_across_failed_terms() -> Result<()> {
+    let (mut simulator, proposer) = start_cluster(Config::new(7, 1))?;
+    let count_joins =
+        |simulator: &Simulator| get_counters(simulator, proposer).joined_request_count;
+    let previous = get_counters(&simulator, proposer);
+    simulator.set_message_filter(|_, _, message| {
+        let may_hold_vote = matches!(
+            message,
+            Message::Vote { .. } | Message::Partial(_) | Message::Envelope(_)
+        );
+        (!may_hold_vote).then_some(Duration::ZERO)
+    });
+    for index in 0..100 {
+        let request = simulator.sign_updates(&[build_update(index, 1, Some(1))])?;
+        simulator.submit_request(proposer, &request);
+    }
+    simulator.run_for(5 * SECOND)?;
+    let term_change_count = get_counters(&simulator, proposer).term_change_count;
+    assert!(term_change_count >= previous.term_change_count + 4);
+    assert_eq!(count_joins(&simulator), previous.joined_request_count + 100);
+    Ok(())
+}

@@ -18,6 +18,8 @@ pub(super) struct Proposer {
     pub synced_start: Height,
     /// Height of the last proposal, or of the table on which the first one builds.
     height: Height,
+    /// The proposals since the last certificate, or the last start from the decided view.
+    pub uncertified_count: usize,
     host_node_count: usize,
     keep_alive_at: Duration,
     /// A keep-alive does not postpone this: only a direct proposal bypasses and tests the aggregators.
@@ -34,6 +36,7 @@ impl Proposer {
         Self {
             synced_start: Height::default(),
             height,
+            uncertified_count: 0,
             host_node_count: count_host_nodes(&context.cluster),
             keep_alive_at: context.now,
             next_direct_at: context.now,

@@ -100,12 +100,6 @@ impl Pacemaker {
         self.elections.get_share_check_deadline()
     }
 
-    /// Returns when the proposer counts as silent, if that time is still to come.
-    pub fn find_silence_deadline(&self, context: &Context) -> Option<Duration> {
-        Some(self.takeover.get_silence_start(context) + context.scale_timeout(SILENCE_TIMEOUT))
-            .filter(|deadline| context.now < *deadline)
-    }
-
     pub fn record_proposer_message(&mut self, context: &Context) {
         self.takeover.record_proposer_message(context.now);
     }

@@ -208,8 +208,7 @@ impl Replica {
         self.handle_aggregated_certificates();
         self.build_next_proposal();
         if is_poll_due {
-            let silent_at = self.pacemaker.find_silence_deadline(&self.context);
-            self.next_poll_at = (silent_at.into_iter()).fold(now + POLL_INTERVAL, Duration::min);
+            self.next_poll_at = now + POLL_INTERVAL;
             self.poll_components();
         }
         self.poll_takeover();

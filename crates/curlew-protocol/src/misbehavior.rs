@@ -13,7 +13,7 @@ use crate::message::Message;
 
 /// It bounds the work that a faulty peer causes. It does not grow, because a reinstalled node has
 /// the same key and may be needed for a quorum.
-const BAN_DURATION: Duration = Duration::from_secs(10);
+pub(crate) const BAN_DURATION: Duration = Duration::from_secs(10);
 
 /// Something that no honest node sends.
 #[derive(Debug, thiserror::Error)]

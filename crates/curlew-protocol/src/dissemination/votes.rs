@@ -83,12 +83,16 @@ impl Dissemination {
         safety: &Safety,
         sender: NodeIndex,
         partial: PartialCertificate,
+        is_verified: bool,
     ) -> Result<(), Misbehavior> {
         check_format(
             !partial.signers.is_empty()
                 && (partial.signers - context.get_region_members(sender)).is_empty(),
             "a partial certificate has no signers, or signers outside its sender's region",
         )?;
+        if !is_verified && self.aggregation.is_distrusted(sender, context.now) {
+            return Ok(());
+        }
         if let Some(proposer) = &mut self.proposer {
             (proposer.aggregators).record_partial(sender, &partial, context.now);
         }
@@ -98,7 +102,8 @@ impl Dissemination {
             &partial.header,
             NodeSet::from_node(sender),
         );
-        self.aggregation.add_partial(sender, partial, context.now);
+        self.aggregation
+            .add_partial(sender, partial, is_verified, context.now);
         Ok(())
     }
 
@@ -108,11 +113,21 @@ impl Dissemination {
         context.counters.bls_verification_count += self.aggregation.take_verification_count();
         for output in self.aggregation.take_outputs() {
             match output {
-                aggregation::Output::Partial { to, partial } => {
+                aggregation::Output::Partial {
+                    to,
+                    partial,
+                    is_verified,
+                } => {
                     if let Some(proposer) = &mut self.proposer {
                         (proposer.aggregators).record_partial(context.node, &partial, context.now);
                     }
-                    context.outbox.multicast(to, Message::Partial(partial));
+                    context.outbox.multicast(
+                        to,
+                        Message::Partial {
+                            partial,
+                            is_verified,
+                        },
+                    );
                 }
                 aggregation::Output::Certificate(certificate) => certificates.push(certificate),
                 aggregation::Output::InvalidSignature(sender) => {

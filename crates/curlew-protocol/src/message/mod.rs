@@ -61,8 +61,11 @@ pub enum Message {
         is_awaited: bool,
     },
     Nack(Box<Nack>),
-    /// The votes of the sender's region.
-    Partial(PartialCertificate),
+    /// The votes of the sender's region. It answers for their signatures only if `is_verified`.
+    Partial {
+        partial: PartialCertificate,
+        is_verified: bool,
+    },
     Certificate(WireCertificate),
     /// The sender considers the proposer of `term` failed. Its newest certificate is at `height`.
     Complaint {
@@ -198,7 +201,7 @@ impl Message {
                 | Self::Fetch(_)
                 | Self::Vote { .. }
                 | Self::Nack(_)
-                | Self::Partial(_)
+                | Self::Partial { .. }
                 | Self::Complaint { .. }
                 | Self::TermVote(_)
                 | Self::TermCertificate(_)

@@ -66,8 +66,11 @@ impl Replica {
                     self.handle_held_certificate(sender, certificate);
                 }
             }
-            Message::Partial(partial) => {
-                dissemination.handle_partial(context, safety, sender, partial)?;
+            Message::Partial {
+                partial,
+                is_verified,
+            } => {
+                dissemination.handle_partial(context, safety, sender, partial, is_verified)?;
                 self.handle_aggregated_certificates();
             }
             Message::Certificate(certificate) => self.handle_held_certificate(sender, certificate),

@@ -41,7 +41,11 @@ impl Attack for BadSignature {
         };
         match &mut message {
             Message::Vote { vote, .. } => vote.signature = sign_other_header(context, vote.header),
-            Message::Partial(certificate) | Message::Certificate(certificate) => {
+            Message::Partial {
+                partial: certificate,
+                ..
+            }
+            | Message::Certificate(certificate) => {
                 certificate.signature = sign_other_header(context, certificate.header);
             }
             Message::TermVote(vote) => forge_term_vote(context, vote),

@@ -112,11 +112,17 @@ impl Attack for Equivocate {
                     },
                 );
             }
-            Message::Partial(partial) => {
+            Message::Partial {
+                partial,
+                is_verified,
+            } => {
                 context.count_attack("conflicting_partials", 1);
                 context.send_message(
                     to & second_side,
-                    &Message::Partial(sign_vote(context, partial.header).to_partial()),
+                    &Message::Partial {
+                        partial: sign_vote(context, partial.header).to_partial(),
+                        is_verified: *is_verified,
+                    },
                 );
                 to -= second_side;
             }

@@ -125,7 +125,7 @@ fn remove_term_change_support(message: &mut Message) -> bool {
 }
 
 fn is_vote(message: &Message) -> bool {
-    matches!(message, Message::Vote { .. } | Message::Partial(_))
+    matches!(message, Message::Vote { .. } | Message::Partial { .. })
 }
 
 /// The points at which a behavior departs from the protocol. Each default is the honest step.

@@ -96,7 +96,7 @@ impl Attack for Slow {
             Message::Proposal(proposal) if proposal.signed.proposer != context.config.node => {
                 AGGREGATOR_TIMEOUT / 3
             }
-            Message::Partial(_) => AGGREGATOR_TIMEOUT / 3,
+            Message::Partial { .. } => AGGREGATOR_TIMEOUT / 3,
             Message::Certificate(_) | Message::Envelope(_) => CERTIFICATION_TIME,
             Message::CatchUp(message)
                 if matches!(

@@ -510,34 +510,36 @@ impl Oracle {
                 .flatten()
                 .collect()
         };
-        let (signed, requests) = match Message::decode(bytes)
-            .context("an honest node sent an undecodable message")?
-        {
-            Message::Vote { vote, .. } => (Some(vote.to_partial()), Vec::new()),
-            Message::Partial(signed) | Message::Certificate(signed) => (Some(signed), Vec::new()),
-            Message::Heartbeat(heartbeat) => {
-                let run = &mut self.nodes[usize::from(node)].run;
-                ensure!(
-                    !run.is_admitted || heartbeat.role == Role::Voting,
-                    "fence: a voting node reports role {:?}",
-                    heartbeat.role
-                );
-                if let Some(probe) = heartbeat.link.probe.filter(|_| !run.is_admitted) {
-                    run.reports.record_probe(probe, self.ledger.now);
+        let (signed, requests) =
+            match Message::decode(bytes).context("an honest node sent an undecodable message")? {
+                Message::Vote { vote, .. } => (Some(vote.to_partial()), Vec::new()),
+                Message::Partial {
+                    partial: signed, ..
                 }
-                (heartbeat.certificate, Vec::new())
-            }
-            Message::Proposal(proposal) => {
-                (proposal.certificate, decode_batches(&proposal.batches))
-            }
-            Message::Batches(batches) => (None, decode_batches(&batches)),
-            Message::Nack(nack) => (nack.certificate, Vec::new()),
-            Message::BootRequests(requests) => (None, requests),
-            Message::Envelope(envelope) if envelope.origin == node => {
-                return self.check_message(node, &envelope.payload);
-            }
-            _ => return Ok(()),
-        };
+                | Message::Certificate(signed) => (Some(signed), Vec::new()),
+                Message::Heartbeat(heartbeat) => {
+                    let run = &mut self.nodes[usize::from(node)].run;
+                    ensure!(
+                        !run.is_admitted || heartbeat.role == Role::Voting,
+                        "fence: a voting node reports role {:?}",
+                        heartbeat.role
+                    );
+                    if let Some(probe) = heartbeat.link.probe.filter(|_| !run.is_admitted) {
+                        run.reports.record_probe(probe, self.ledger.now);
+                    }
+                    (heartbeat.certificate, Vec::new())
+                }
+                Message::Proposal(proposal) => {
+                    (proposal.certificate, decode_batches(&proposal.batches))
+                }
+                Message::Batches(batches) => (None, decode_batches(&batches)),
+                Message::Nack(nack) => (nack.certificate, Vec::new()),
+                Message::BootRequests(requests) => (None, requests),
+                Message::Envelope(envelope) if envelope.origin == node => {
+                    return self.check_message(node, &envelope.payload);
+                }
+                _ => return Ok(()),
+            };
         let NodeState {
             run, boot_records, ..
         } = &mut self.nodes[usize::from(node)];

@@ -110,7 +110,7 @@ fn commit_in_time_when_proposer_releases_certificates_late() -> Result<()> {
         // so that certificates keep arriving within the progress timeout.
         for delay_ms in (200..=max_delay_ms).step_by(200) {
             simulator.set_message_filter(move |_, _, message| match message {
-                Message::Partial(partial) if partial.header.height.term == term => None,
+                Message::Partial { partial, .. } if partial.header.height.term == term => None,
                 Message::Vote { vote, .. } if vote.header.height.term == term => {
                     Some(Duration::from_millis(delay_ms))
                 }
@@ -494,7 +494,10 @@ fn commit_in_time_when_quorum_needs_starved_nodes_whose_catch_up_sources_stall()
                             }
                         )
                 }
-                Message::Partial(signed) | Message::Certificate(signed) => {
+                Message::Partial {
+                    partial: signed, ..
+                }
+                | Message::Certificate(signed) => {
                     faulty.contains(from) && signed.header.height.term >= next_term
                 }
                 // The standby, which is honest, must not continue the term.

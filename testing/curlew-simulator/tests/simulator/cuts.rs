@@ -103,7 +103,7 @@ fn sign_only_term_votes(simulator: &mut Simulator, node: NodeIndex) -> Result<()
         let may_hold_header = matches!(
             message,
             Message::Vote { .. }
-                | Message::Partial(_)
+                | Message::Partial { .. }
                 | Message::Proposal(_)
                 | Message::Envelope(_)
         );

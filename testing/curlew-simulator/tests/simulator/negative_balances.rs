@@ -142,7 +142,7 @@ fn check_charge_of_sealed_request(metric: Option<u32>, collects_tombstones: bool
     simulator.set_message_filter(|_, _, message| {
         let may_hold_vote = matches!(
             message,
-            Message::Vote { .. } | Message::Partial(_) | Message::Envelope(_)
+            Message::Vote { .. } | Message::Partial { .. } | Message::Envelope(_)
         );
         (!may_hold_vote).then_some(Duration::ZERO)
     });

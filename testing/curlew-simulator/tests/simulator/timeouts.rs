@@ -206,7 +206,7 @@ fn report_timed_out_request_until_next_receipt() -> Result<()> {
     simulator.set_message_filter(|_, _, message| {
         let may_hold_vote = matches!(
             message,
-            Message::Vote { .. } | Message::Partial(_) | Message::Envelope(_)
+            Message::Vote { .. } | Message::Partial { .. } | Message::Envelope(_)
         );
         (!may_hold_vote).then_some(Duration::ZERO)
     });

@@ -40,7 +40,7 @@ fn start_transfer_from_only_holder(seed: u64) -> Result<(Simulator, NodeIndex, [
         let is_old = |wire: &WireCertificate| !is_new(&wire.header);
         let is_delivered = match message {
             Message::Vote { vote, .. } => to == holder && is_new(&vote.header),
-            Message::Partial(partial) => to == holder && is_new(&partial.header),
+            Message::Partial { partial, .. } => to == holder && is_new(&partial.header),
             Message::Proposal(proposal) => proposal.certificate.iter().all(is_old),
             Message::Heartbeat(heartbeat) => heartbeat.certificate.iter().all(is_old),
             Message::Certificate(_) | Message::Envelope(_) => false,

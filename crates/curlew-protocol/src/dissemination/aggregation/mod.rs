@@ -1,8 +1,11 @@
 //! Turns votes into regional partial certificates, and those into certificates.
 //!
-//! Signatures are aggregated first and the result is verified once. After a failure every sender is
+//! Signatures are aggregated first, and only the certificate is verified. After a failure every sender is
 //! a suspect until it has passed a single verification: of its parts in the failed round, if it has
 //! any. Those checks run one per timer event, so 39 invalid votes cannot block the node.
+//!
+//! From its first failure on, an aggregator also verifies its partial certificates, and says so. Only such a one
+//! can get it banned. So faulty voters delay the votes of each honest aggregator once, by about a round trip.
 
 mod round;
 
@@ -15,8 +18,9 @@ use curlew_types::{
     verify_certificate,
 };
 
-use self::round::{Parts, Round};
+use self::round::{Part, Parts, Round};
 use crate::context::Context;
+use crate::misbehavior::BAN_DURATION;
 use crate::tuning::{PROGRESS_TIMEOUT, PUBLICATION_DELAY, RETENTION_TIMEOUT};
 
 /// Upper bound on the partial certificates that an aggregator publishes for one header.
@@ -25,10 +29,11 @@ const MAX_PUBLICATION_COUNT: usize = 5;
 const MAX_OPENED_ROUND_COUNT: usize = 16;
 
 pub(crate) enum Output {
-    /// The verified votes of this node's region, for the other aggregators and the proposer.
+    /// The votes of this node's region, for the other aggregators and the proposer.
     Partial {
         to: NodeSet,
         partial: PartialCertificate,
+        is_verified: bool,
     },
     Certificate(Certificate),
     InvalidSignature(NodeIndex),
@@ -49,7 +54,11 @@ pub(crate) struct Aggregation {
     suspects: NodeSet,
     /// The unverified parts of failed rounds, so that no other signature can clear their senders.
     /// At most two per sender, since a suspect's parts are in no further aggregate.
-    failed_parts: Vec<(NodeIndex, PartialCertificate)>,
+    failed_parts: Vec<Part>,
+    /// No aggregate has failed at this node.
+    is_optimistic: bool,
+    /// By node: until when its optimistic parts are ignored, after an invalid one.
+    distrusted_until: Vec<Duration>,
     /// Rounds up to this height are finished.
     certified_height: Height,
     /// No publication or check is due before this.
@@ -68,6 +77,8 @@ impl Aggregation {
             voted_at: vec![None; cluster.get_node_count()],
             suspects: NodeSet::default(),
             failed_parts: Vec::new(),
+            is_optimistic: true,
+            distrusted_until: vec![Duration::ZERO; cluster.get_node_count()],
             certified_height: Height::default(),
             deadline: None,
             verification_count: 0,
@@ -100,7 +111,7 @@ impl Aggregation {
         let (header, node) = (vote.header, vote.node);
         self.voted_at[usize::from(node)] = Some(now);
         let mut rounds = self.rounds.get(&header.height).into_iter().flatten();
-        if let Some(held) = rounds.find_map(|round| round.votes.get(node)) {
+        if let Some(Part { signed: held, .. }) = rounds.find_map(|round| round.votes.get(node)) {
             if held.header != header {
                 let earlier = Vote {
                     header: held.header,
@@ -114,7 +125,12 @@ impl Aggregation {
         }
         let is_own = node == self.node;
         if let Some(round) = self.open_round(header, Some(node), now) {
-            round.votes.insert(node, vote.to_partial(), is_own);
+            let part = Part {
+                sender: node,
+                signed: vote.to_partial(),
+                is_optimistic: false,
+            };
+            round.votes.insert(part, is_own);
             if is_awaited {
                 round.waiters.insert(node);
             }
@@ -122,14 +138,29 @@ impl Aggregation {
         }
     }
 
-    /// Adds a partial certificate whose signers are all in `sender`'s region.
-    pub fn add_partial(&mut self, sender: NodeIndex, partial: PartialCertificate, now: Duration) {
-        let header = partial.header;
+    pub fn is_distrusted(&self, sender: NodeIndex, now: Duration) -> bool {
+        now < self.distrusted_until[usize::from(sender)]
+    }
+
+    /// Adds a partial certificate whose signers are all in `sender`'s region. A verified one replaces any optimistic one.
+    pub fn add_partial(
+        &mut self,
+        sender: NodeIndex,
+        signed: PartialCertificate,
+        is_verified: bool,
+        now: Duration,
+    ) {
+        let (header, is_optimistic) = (signed.header, !is_verified);
+        let part = Part {
+            sender,
+            signed,
+            is_optimistic,
+        };
+        let get_rank = |part: &Part| (!part.is_optimistic, part.signed.signers.len());
         if let Some(round) = self.open_round(header, Some(sender), now)
-            && (round.partials.get(sender))
-                .is_none_or(|held| held.signers.len() < partial.signers.len())
+            && (round.partials.get(sender)).is_none_or(|held| get_rank(held) < get_rank(&part))
         {
-            round.partials.insert(sender, partial, false);
+            round.partials.insert(part, false);
             self.advance_round(header, now);
         }
     }
@@ -158,7 +189,7 @@ impl Aggregation {
         if self.deadline.take_if(|deadline| now >= *deadline).is_none() {
             return;
         }
-        self.check_next_suspect();
+        self.check_next_suspect(now);
         let headers: Vec<Header> = self
             .rounds
             .values()
@@ -212,7 +243,7 @@ impl Aggregation {
     }
 
     /// Partial certificates go first, since each restores a whole region.
-    fn check_next_suspect(&mut self) {
+    fn check_next_suspect(&mut self, now: Duration) {
         let (partials, votes): (Vec<&mut Parts>, Vec<&mut Parts>) =
             (self.rounds.values_mut().flatten())
                 .map(|round| (&mut round.partials, &mut round.votes))
@@ -224,12 +255,20 @@ impl Aggregation {
         };
         let failed = (self
             .failed_parts
-            .extract_if(.., |(node, _)| *node == sender))
+            .extract_if(.., |part| part.sender == sender))
         .next();
+        let part = (failed.or_else(|| parts.get(sender).cloned())).expect("a suspect has a part");
         self.verification_count += 1;
-        if parts.verify_part(sender, failed.map(|(_, part)| part), &self.cluster) {
-            if self.failed_parts.iter().all(|(node, _)| *node != sender) {
+        if parts.verify_part(&part, &self.cluster) {
+            if self.failed_parts.iter().all(|part| part.sender != sender) {
                 self.suspects.remove(sender);
+            }
+            return;
+        }
+        if part.is_optimistic {
+            self.distrusted_until[usize::from(sender)] = now + BAN_DURATION;
+            for round in self.rounds.values_mut().flatten() {
+                round.partials.remove_optimistic(sender);
             }
             return;
         }
@@ -243,10 +282,19 @@ impl Aggregation {
     fn advance_round(&mut self, header: Header, now: Duration) {
         let result =
             (self.publish_partial(&header, now)).and_then(|()| self.form_certificate(&header));
+        if result.is_err() && std::mem::take(&mut self.is_optimistic) {
+            // The rounds publish again, once their votes have been checked.
+            for round in self.rounds.values_mut().flatten() {
+                if round.partials.remove_optimistic(self.node) {
+                    round.publication_count = 0;
+                }
+            }
+        }
         if let Some(round) = find_round(&mut self.rounds, &header) {
             if let Err(InvalidAggregate) = result {
                 for parts in [&round.partials, &round.votes] {
-                    self.failed_parts.extend(parts.list_trusted(self.suspects));
+                    self.failed_parts
+                        .extend(parts.iter_trusted(self.suspects).cloned());
                 }
                 self.suspects = self.cluster.get_all_nodes();
             }
@@ -270,7 +318,7 @@ impl Aggregation {
         };
         let delay = PUBLICATION_DELAY * (1 << round.publication_count);
         let publish_at = round.publish_at.take().unwrap_or(now + delay);
-        let published = round.partials.get(self.node);
+        let published = round.partials.get(self.node).map(|part| &part.signed);
         let missing =
             self.region_nodes - published.map(|partial| partial.signers).unwrap_or_default();
         let voters = round.votes.get_usable_senders(self.suspects) & missing;
@@ -290,17 +338,23 @@ impl Aggregation {
         let parts: Vec<_> = round.votes.select(voters).chain(published).collect();
         let partial =
             PartialCertificate::aggregate(&parts, &self.cluster).map_err(|_| InvalidAggregate)?;
-        // A sum of valid signatures is valid.
-        if !round.votes.are_verified(voters) {
+        let is_optimistic = self.is_optimistic;
+        if !is_optimistic {
             self.verification_count += 1;
             (partial.verify(&self.cluster)).map_err(|_| InvalidAggregate)?;
         }
-        round.partials.insert(self.node, partial.clone(), true);
+        let part = Part {
+            sender: self.node,
+            signed: partial.clone(),
+            is_optimistic,
+        };
+        round.partials.insert(part, true);
         round.publication_count += 1;
         round.has_published_early |= now < publish_at;
         self.outputs.push(Output::Partial {
             to: recipients,
             partial,
+            is_verified: !is_optimistic,
         });
         Ok(())
     }

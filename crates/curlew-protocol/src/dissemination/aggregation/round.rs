@@ -4,42 +4,56 @@ use std::time::Duration;
 
 use curlew_types::{Cluster, Header, NodeIndex, NodeSet, PartialCertificate};
 
-/// At most one vote or partial certificate per sender.
+/// A vote or a partial certificate.
+#[derive(Clone, PartialEq, Eq)]
+pub(super) struct Part {
+    pub sender: NodeIndex,
+    pub signed: PartialCertificate,
+    /// The sender has added other nodes' votes without verifying them, so an honest one may have sent an invalid part.
+    pub is_optimistic: bool,
+}
+
+/// At most one part per sender.
 #[derive(Default)]
 pub(super) struct Parts {
-    parts: Vec<(NodeIndex, PartialCertificate)>,
+    parts: Vec<Part>,
     senders: NodeSet,
-    /// The senders whose part is known to be valid by itself.
+    /// The senders whose part needs no verification by itself: this node's, and those that have passed one.
     verified: NodeSet,
 }
 
 impl Parts {
-    pub fn get(&self, sender: NodeIndex) -> Option<&PartialCertificate> {
-        self.select(NodeSet::from_node(sender)).next()
+    pub fn get(&self, sender: NodeIndex) -> Option<&Part> {
+        self.parts.iter().find(|part| part.sender == sender)
     }
 
-    pub fn insert(&mut self, sender: NodeIndex, part: PartialCertificate, is_verified: bool) {
-        self.remove(sender);
-        self.parts.push((sender, part));
-        self.senders.insert(sender);
-        if is_verified {
-            self.verified.insert(sender);
+    pub fn insert(&mut self, part: Part, is_own: bool) {
+        self.remove(part.sender);
+        self.senders.insert(part.sender);
+        if is_own {
+            self.verified.insert(part.sender);
         }
+        self.parts.push(part);
     }
 
     pub fn remove(&mut self, sender: NodeIndex) {
-        self.parts.retain(|(node, _)| *node != sender);
+        self.parts.retain(|part| part.sender != sender);
         self.senders.remove(sender);
         self.verified.remove(sender);
     }
 
-    pub fn select(&self, senders: NodeSet) -> impl Iterator<Item = &PartialCertificate> {
-        (self.parts.iter())
-            .filter_map(move |(sender, part)| senders.contains(*sender).then_some(part))
+    /// Returns whether `sender` had an optimistic part.
+    pub fn remove_optimistic(&mut self, sender: NodeIndex) -> bool {
+        let is_optimistic = self.get(sender).is_some_and(|part| part.is_optimistic);
+        if is_optimistic {
+            self.remove(sender);
+        }
+        is_optimistic
     }
 
-    pub fn are_verified(&self, senders: NodeSet) -> bool {
-        (senders - self.verified).is_empty()
+    pub fn select(&self, senders: NodeSet) -> impl Iterator<Item = &PartialCertificate> {
+        (self.parts.iter())
+            .filter_map(move |part| senders.contains(part.sender).then_some(&part.signed))
     }
 
     /// Returns the senders whose part may go into an aggregate.
@@ -53,27 +67,16 @@ impl Parts {
             .next()
     }
 
-    /// Returns the parts that may go into an aggregate without being verified.
-    pub fn list_trusted(&self, suspects: NodeSet) -> Vec<(NodeIndex, PartialCertificate)> {
+    /// Iterates over the parts that may go into an aggregate without being verified.
+    pub fn iter_trusted(&self, suspects: NodeSet) -> impl Iterator<Item = &Part> {
         let senders = self.senders - suspects - self.verified;
-        let parts = self
-            .parts
-            .iter()
-            .filter(|(node, _)| senders.contains(*node));
-        parts.cloned().collect()
+        (self.parts.iter()).filter(move |part| senders.contains(part.sender))
     }
 
-    /// Verifies `failed_part`, or without one the part of `sender`.
-    pub fn verify_part(
-        &mut self,
-        sender: NodeIndex,
-        failed_part: Option<PartialCertificate>,
-        cluster: &Cluster,
-    ) -> bool {
-        let part = failed_part.as_ref().or(self.get(sender));
-        let is_valid = part.is_some_and(|part| part.verify(cluster).is_ok());
-        if is_valid && part == self.get(sender) {
-            self.verified.insert(sender);
+    pub fn verify_part(&mut self, part: &Part, cluster: &Cluster) -> bool {
+        let is_valid = part.signed.verify(cluster).is_ok();
+        if is_valid && self.get(part.sender) == Some(part) {
+            self.verified.insert(part.sender);
         }
         is_valid
     }

@@ -7,6 +7,7 @@
 
 use std::alloc::{self, Layout};
 use std::ptr::{NonNull, slice_from_raw_parts_mut};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
@@ -25,6 +26,8 @@ const HUGE_PAGE_BYTES: usize = 2 << 20;
 const REGION_BYTES: usize = 64 << 20;
 /// Empty slabs are collected whenever the free blocks have grown by this much.
 const COLLECTION_INTERVAL_BYTES: usize = 16 << 20;
+/// Large joins free that much many times per second, and soon use it again.
+const MIN_COLLECTION_INTERVAL: Duration = Duration::from_millis(500);
 /// Empty slabs beyond this total return their memory to the operating system.
 const MAX_SPARE_BYTES: usize = 32 << 20;
 /// Partly used slabs are drained if their free blocks have at least this size.
@@ -105,6 +108,7 @@ struct Pool {
     /// The capacity of all free blocks, and its minimum since the last collection.
     free_bytes: usize,
     min_free_bytes: usize,
+    collected_at: Option<Instant>,
     /// Empty slabs that are resident.
     spare_slabs: Vec<Address>,
     /// The minimum length of `spare_slabs` since [`release_idle_memory`].
@@ -123,6 +127,7 @@ impl Pool {
             first_draining_slabs: [usize::MAX; CLASS_COUNT],
             free_bytes: 0,
             min_free_bytes: 0,
+            collected_at: None,
             spare_slabs: Vec::new(),
             idle_slab_count: 0,
             unused_slabs: Vec::new(),
@@ -171,7 +176,10 @@ impl Pool {
             self.draining_lists[class].extend(draining);
             self.free_lists[class].append(list);
         }
-        if self.free_bytes > self.min_free_bytes + COLLECTION_INTERVAL_BYTES {
+        if self.free_bytes > self.min_free_bytes + COLLECTION_INTERVAL_BYTES
+            && (self.collected_at).is_none_or(|time| time.elapsed() >= MIN_COLLECTION_INTERVAL)
+        {
+            self.collected_at = Some(Instant::now());
             self.collect_slabs(MAX_SPARE_BYTES);
         }
     }

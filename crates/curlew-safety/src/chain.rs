@@ -189,3 +189,36 @@ impl ProposalChain {
         (self.entries[index].table.get_root() == header.root).then(|| (index, batch_counts.sum()))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_support::sign_withdrawal;
+
+    #[test]
+    fn find_lowest_height_that_dominates_request() {
+        let get_height = |sequence| Height::new(1, 1, sequence);
+        let mut chain = ProposalChain {
+            base_height: get_height(1),
+            base_table: sign_withdrawal(10).iter_records().collect(),
+            entries: VecDeque::new(),
+            batches: IdMap::default(),
+        };
+        for sequence in 2..=5 {
+            let batch = Batch::build(vec![sign_withdrawal(10 * sequence)]);
+            chain.append_batches(&[batch], |root| Header {
+                cluster_hash: Hash::default(),
+                height: get_height(sequence),
+                timestamp_us: 0,
+                root,
+            });
+        }
+        let heights = [9, 10, 11, 30, 31, 50, 51]
+            .map(|version| chain.find_dominating_height(&sign_withdrawal(version)));
+        assert_eq!(
+            heights[..6],
+            [1, 1, 2, 3, 4, 5].map(|sequence| Some(get_height(sequence)))
+        );
+        assert_eq!(heights[6], None);
+    }
+}

@@ -30,12 +30,11 @@ impl NodeSet {
     }
 
     /// Returns whether the set changed.
+    #[inline]
     pub fn insert(&mut self, node: NodeIndex) -> bool {
-        let previous = *self;
-        if let Some(word) = self.0.get_mut(usize::from(node / 64)) {
-            *word |= 1 << (node % 64);
-        }
-        *self != previous
+        let bit = 1 << (node % 64);
+        (self.0.get_mut(usize::from(node / 64)))
+            .is_some_and(|word| std::mem::replace(word, *word | bit) & bit == 0)
     }
 
     /// Returns whether the set changed.

@@ -217,8 +217,12 @@ impl Lane {
         report: LaneRange,
     ) -> bool {
         let mut has_new_quorum = false;
-        if self.reports[usize::from(node)].replace(report) != Some(report) {
-            for (&position, entry) in &mut self.entries {
+        let previous = self.reports[usize::from(node)].replace(report);
+        if previous != Some(report) {
+            // A report arrives from each node for each lane, so only the new positions are visited.
+            let is_new = |position| previous.is_none_or(|previous| !previous.contains(position));
+            let entries = self.entries.iter_mut().rev();
+            for (&position, entry) in entries.take_while(|(position, _)| is_new(**position)) {
                 has_new_quorum |=
                     report.contains(position) && entry.add_holder(context, store, node);
             }

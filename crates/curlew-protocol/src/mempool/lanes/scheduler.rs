@@ -1,7 +1,8 @@
 //! Chooses the lane batch to verify next.
 //!
-//! A verified batch is reported, and a reported one must be decided in time. So a node verifies no
-//! faster than the cluster decides, and shares that rate fairly among the lanes.
+//! A verified batch is reported, and a reported one must be decided in time. So a saturated node verifies
+//! of each lane only an equal share of its window ahead of the decisions. That share does not depend on
+//! the proposer, so a slow one cannot throttle a lane.
 
 use std::time::Duration;
 
@@ -10,22 +11,17 @@ use curlew_types::{Cluster, NodeIndex};
 
 use super::lane::Lane;
 use crate::context::Context;
-use crate::mempool::BatchStore;
 use crate::mempool::throttle::Throttle;
-use crate::mempool::window::RecentSum;
+use crate::mempool::{BatchStore, Load};
 use crate::message::BatchBody;
-use crate::tuning::{DECISION_TIMEOUT, LAG_TIMEOUT, REQUEST_LIFETIME};
+use crate::tuning::LAG_TIMEOUT;
 
 pub(super) struct Scheduler {
     /// Holds each lane once, and orders them by the bytes that have been verified.
     queue: FairQueue<NodeIndex, ()>,
     /// A lane may have a batch to verify.
     is_due: bool,
-    /// The window for `unsettled_bytes`.
-    decided: RecentSum,
-    unsettled_bytes: usize,
-    /// A lane within this size is verified in any case, so that a slow proposer cannot throttle it.
-    share_bytes: usize,
+    load: Load,
     /// When a quorum reported the oldest unsettled batch.
     oldest_reported_at: Option<Duration>,
 }
@@ -39,9 +35,7 @@ impl Scheduler {
         Self {
             queue,
             is_due: false,
-            decided: RecentSum::new(DECISION_TIMEOUT),
-            unsettled_bytes: 0,
-            share_bytes: 0,
+            load: Load::default(),
             oldest_reported_at: None,
         }
     }
@@ -51,31 +45,20 @@ impl Scheduler {
         self.is_due = true;
     }
 
-    pub fn record_decision(&mut self, byte_count: usize, now: Duration) {
-        self.decided.add_amount(byte_count, now);
-        self.unsettled_bytes = self.unsettled_bytes.saturating_sub(byte_count);
-        self.wake();
-    }
-
     /// Returns whether a batch that a quorum reported `timeout` ago was unsettled at the last poll.
     pub fn lags_by(&self, context: &Context, timeout: Duration) -> bool {
         (self.oldest_reported_at).is_some_and(|time| context.has_expired(time, timeout))
     }
 
-    /// The shares together hold `REQUEST_LIFETIME` of `bytes_per_second`.
-    pub fn poll(&mut self, context: &Context, lanes: &[Lane], bytes_per_second: usize) {
-        self.decided.remove_expired(context);
-        self.share_bytes = bytes_per_second * REQUEST_LIFETIME.as_secs() as usize / lanes.len();
+    /// Returns whether the cluster lags, and this node has no processor time to spare.
+    pub fn is_overloaded(&self, context: &Context) -> bool {
+        self.load.is_saturated() && self.lags_by(context, LAG_TIMEOUT)
+    }
+
+    pub fn poll(&mut self, lanes: &[Lane], load: Load) {
+        self.load = load;
         let entries = lanes.iter().flat_map(Lane::iter_unsettled);
-        self.oldest_reported_at = entries.clone().filter_map(|entry| entry.reported_at).min();
-        // A batch that a faulty owner has given to few nodes never settles.
-        self.unsettled_bytes = entries
-            .filter(|entry| {
-                entry.reported_at.is_some()
-                    || !context.has_expired(entry.received_at, DECISION_TIMEOUT)
-            })
-            .map(|entry| entry.byte_count)
-            .sum();
+        self.oldest_reported_at = entries.filter_map(|entry| entry.reported_at).min();
         self.wake();
     }
 
@@ -91,11 +74,12 @@ impl Scheduler {
             return None;
         }
         let quorum = context.cluster.get_quorum();
+        let share_bytes = self.load.get_window_bytes() / lanes.len();
         // With the faulty nodes' reports, `quorum - f` can be a quorum for another node, which times the batch.
-        let min_holder_count = match self.lags_by(context, LAG_TIMEOUT) {
-            true => quorum,
-            false if self.unsettled_bytes < self.decided.get_sum() => 0,
-            false => quorum - context.cluster.get_max_faulty_count(),
+        let min_holder_count = match self.load.is_saturated() {
+            false => 0,
+            true if self.lags_by(context, LAG_TIMEOUT) => quorum,
+            true => quorum - context.cluster.get_max_faulty_count(),
         };
         let mut id = None;
         let popped = self.queue.pop_item_if(|owner| {
@@ -107,7 +91,7 @@ impl Scheduler {
                 .filter(|entry| {
                     entry.holders.len() >= min_holder_count
                         || lane.count_unsettled_bytes(..entry.header.position) == 0
-                        || lane.count_unsettled_bytes(..) <= self.share_bytes
+                        || lane.count_unsettled_bytes(..) <= share_bytes
                 })
                 .map(|entry| entry.header.batch_id);
             id.is_some()
@@ -117,7 +101,6 @@ impl Scheduler {
         self.queue.push_item(owner, 0, 0, ());
         let body = store.start_verification(&id?)?;
         self.queue.charge_flow(owner, body.get_byte_count() as u64);
-        self.unsettled_bytes += body.get_byte_count();
         Some((owner, body))
     }
 }

@@ -314,7 +314,7 @@ fn join_each_request_once_across_failed_terms() -> Result<()> {
     simulator.set_message_filter(|_, _, message| {
         let may_hold_vote = matches!(
             message,
-            Message::Vote { .. } | Message::Partial(_) | Message::Envelope(_)
+            Message::Vote { .. } | Message::Partial { .. } | Message::Envelope(_)
         );
         (!may_hold_vote).then_some(Duration::ZERO)
     });

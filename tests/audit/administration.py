@@ -7,7 +7,6 @@ import tomllib
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import replace
-from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -96,13 +95,9 @@ class Administration:
     async def _write_routes(self, operator_id: int, routes: dict[Prefix, Route | None]) -> None:
         key, version = self._deployment.load_operator_key(operator_id), get_time_us()
         updates = [Update(prefix, version, route) for prefix, route in routes.items()]
-        request = key.sign_request(self._deployment.cluster, updates)
-
-        async def is_committed() -> bool:
-            submit_request = partial(self._scenario.workload.submit_request, is_authorized=True)
-            return (await submit_request(self._random.choice(ALL_NODES), request)).status == "OK"
-
-        await wait_until(f"a write of operator {operator_id}", is_committed)
+        await self._scenario.workload.commit_request(
+            key.sign_request(self._deployment.cluster, updates)
+        )
         await asyncio.sleep(WRITE_INTERVAL_S)
 
     async def _attempt_revert(self) -> bool:

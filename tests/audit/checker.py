@@ -41,7 +41,7 @@ from audit.history import (
     format_relay_name,
 )
 from audit.origin_checks import ORIGIN_PROMISES, ProvenView, check_leases, check_selections
-from audit.server_checks import KERNEL_PROMISES, OBSERVED_PROMISES, check_servers
+from audit.server_checks import OBSERVED_PROMISES, check_servers
 
 PROMISES = (
     "saved",
@@ -71,7 +71,6 @@ PROMISES = (
     "rate_limit",
     *ORIGIN_PROMISES,
     *OBSERVED_PROMISES,
-    *KERNEL_PROMISES,
 )
 # A machine without idle cores can break these.
 TIMING_PROMISES = {"latency", "lease_kept", "term_kept"}

@@ -6,7 +6,7 @@ import struct
 import subprocess
 from pathlib import Path
 
-SETTINGS = struct.Struct("qq")
+SETTINGS = struct.Struct("qqq")
 
 
 def build_library(directory: Path) -> Path:
@@ -23,16 +23,26 @@ class Host:
         self._directory = directory
         self._data_directory = data_directory
         directory.mkdir(parents=True)
-        (directory / "settings").write_bytes(bytes(SETTINGS.size))
+        (directory / "settings").touch()
+        self.configure()
         self.launch_prefix = ["env", f"LD_PRELOAD={build_library(directory.parent)}"]
         self.launch_prefix.append(f"AUDIT_HOST_DIRECTORY={directory}")
         if data_directory:
             self.launch_prefix.append(f"AUDIT_DATA_DIRECTORY={data_directory.resolve()}")
 
-    def configure(self, *, clock_offset_s: float = 0, ignores_syncs: bool = False) -> None:
+    def configure(
+        self, *, clock_offset_s: float = 0, ignores_syncs: bool = False, max_sync_count: int = 2**62
+    ) -> None:
         """Takes effect at once, also in a running process."""
         with (self._directory / "settings").open("r+b") as file:
-            file.write(SETTINGS.pack(round(clock_offset_s * 1e9), ignores_syncs))
+            file.write(SETTINGS.pack(round(clock_offset_s * 1e9), ignores_syncs, max_sync_count))
+
+    def take_blocked_sync(self) -> bool:
+        """Returns whether a sync has begun to wait for `max_sync_count` since the last call."""
+        path = self._directory / "blocked"
+        if is_blocked := path.exists():
+            path.unlink()
+        return is_blocked
 
     def sync_disk(self) -> None:
         """Makes the whole directory durable. The process must not be running."""

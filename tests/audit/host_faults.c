@@ -3,7 +3,8 @@
 // AUDIT_HOST_DIRECTORY has the file `settings`. If AUDIT_DATA_DIRECTORY is set, it also gets
 //   INODE       the contents of a file of that directory at its last sync,
 //   INODE.link  a hard link, which keeps the inode number from being reused,
-//   names       a line "INODE NAME" for each file at the directory's last sync.
+//   names       a line "INODE NAME" for each file at the directory's last sync,
+//   blocked     an empty file, once a sync waits for a higher `max_sync_count`.
 #define _GNU_SOURCE
 #include <dirent.h>
 #include <fcntl.h>
@@ -25,7 +26,7 @@
 #define SYNC_DELAY_US 20000
 
 static const volatile struct {
-  int64_t clock_offset_ns, ignores_syncs;
+  int64_t clock_offset_ns, ignores_syncs, max_sync_count;
 } *settings;
 static const char *data_directory;
 static int host_directory;
@@ -35,7 +36,8 @@ static struct file {
   off_t start, end;
 } files[MAX_FILE_COUNT];
 static int file_count;
-static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
+static int64_t sync_count;
+static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER, sync_mutex = PTHREAD_MUTEX_INITIALIZER;
 
 static long check_result(long result) {
   if (result < 0) {
@@ -131,6 +133,11 @@ int fsync(int descriptor) {
   usleep(SYNC_DELAY_US);
   if (settings->ignores_syncs) return 0;
   struct stat status;
+  pthread_mutex_lock(&sync_mutex);
+  if (++sync_count > settings->max_sync_count)
+    close(check_result(openat(host_directory, "blocked", O_WRONLY | O_CREAT, 0600)));
+  while (sync_count > settings->max_sync_count) usleep(SYNC_DELAY_US);
+  pthread_mutex_unlock(&sync_mutex);
   pthread_mutex_lock(&mutex);
   check_result(fstat(descriptor, &status));
   S_ISDIR(status.st_mode) ? record_names(path) : record_contents(path, &status);

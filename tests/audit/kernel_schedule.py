@@ -165,15 +165,8 @@ class KernelSchedule:
         request = self._deployment.sign_request(
             Update(prefix, version, route) for prefix, route in routes.items()
         )
-
-        async def is_committed() -> bool:
-            node = self._random.choice(ALL_NODES)
-            write = await self._scenario.workload.submit_request(node, request, is_authorized=True)
-            if write.status == "OK":
-                self._height = read_unverified_height(write.certificate)
-            return write.status == "OK"
-
-        await wait_until("a write of the kernel's routes", is_committed)
+        write = await self._scenario.workload.commit_request(request)
+        self._height = read_unverified_height(write.certificate)
 
     async def _list_outcomes(self) -> list[tuple[str, str, object, object]]:
         """Returns the arguments of an observation for the kernel and the lookup of each prefix."""

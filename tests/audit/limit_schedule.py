@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import re
 from collections.abc import AsyncIterator
 from contextlib import ExitStack, asynccontextmanager, closing
 from typing import Any
@@ -26,6 +27,7 @@ MAX_PENDING_WRITE_COUNT = 200
 DESCRIPTOR_LIMIT = 384
 FLOOD_CONNECTION_COUNT = 200
 CONNECTION_GROUP_SIZE = 40
+COMPLAINT_PATTERN = re.compile(".* entering a new term .* complaint=.*")
 
 
 def limit_operator(plan: dict[str, Any]) -> None:
@@ -118,19 +120,28 @@ class LimitSchedule:
             assert FLOOD_CONNECTION_COUNT // 2 < open_count < FLOOD_CONNECTION_COUNT, open_count
 
     @asynccontextmanager
-    async def _record_term(self, name: str) -> AsyncIterator[None]:
-        term = await self._scenario.fetch_term()
+    async def _record_complaints(self, name: str, nodes: list[int]) -> AsyncIterator[None]:
+        """`nodes` must enter no term by a complaint. Placement may still move the proposer."""
+
+        def list_complaints() -> set[str]:
+            paths = (self._deployment.directory / f"nodes/{node}/node.log" for node in nodes)
+            return {line for path in paths for line in COMPLAINT_PATTERN.findall(path.read_text())}
+
+        complaints = list_complaints()
+        assert complaints, "the log has not even the complaints of the first election"
         yield
-        self._history.record_observation("term_kept", name, term, await self._scenario.fetch_term())
+        self._history.record_observation("term_kept", name, set(), list_complaints() - complaints)
 
     async def disturb_voters(self) -> None:
         """Neither fault reaches the proposer's region. Needs `prepare_attacks`."""
         scenario = self._scenario
-        async with self._record_term("a region's cut and return"):
-            (node,) = await scenario.select_nodes(1, first_offset=1)
+        (node,) = await scenario.select_nodes(1, first_offset=1)
+        nodes = [other for other in ALL_NODES if (other - node) % REGION_COUNT]
+        async with self._record_complaints("a region's cut and return", nodes):
             await scenario.isolate_regions([node % REGION_COUNT])
-        async with self._record_term("a flood"):
-            await scenario.start_attack("flood", first_offset=1)
+        attackers = await scenario.select_nodes(first_offset=1)
+        async with self._record_complaints("a flood", [*set(ALL_NODES) - set(attackers)]):
+            await scenario.start_attack("flood", attackers)
         await scenario.reinstall_attackers()
 
     async def cut_proposer_links(self) -> None:

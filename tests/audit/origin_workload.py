@@ -7,7 +7,6 @@ import random
 from collections.abc import Coroutine, Mapping
 from contextlib import aclosing, suppress
 from dataclasses import asdict, replace
-from functools import partial
 from ipaddress import ip_address, ip_network
 from typing import Any
 
@@ -113,16 +112,13 @@ class OriginWorkload:
         requests.append(sign_request([], control=drain))
 
         for request in requests:
-            await wait_until("a write of an origin", partial(self._is_committed, request))
-
-    async def _is_committed(self, request: Request) -> bool:
-        return (await self._submit_request(request, "default")).status == "OK"
+            await self._workload.commit_request(request)
 
     async def let_lease_expire(self) -> None:
         """Renews `flapping` once, and returns when the lease clock has passed that lease."""
         await wait_until("a lease clock", lambda: self._lease_clock_ms > 0)
         end_ms = self._lease_clock_ms + 1000 * ORIGINS["flapping"]["lease_s"]
-        await wait_until("a renewal", partial(self._is_committed, self._build_renewal("flapping")))
+        await self._workload.commit_request(self._build_renewal("flapping"))
         await wait_until("the lease to expire", lambda: self._lease_clock_ms > end_ms)
 
     async def wait_for_candidate_proofs(self) -> None:

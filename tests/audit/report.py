@@ -6,6 +6,8 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple
 
+from audit.checker import Checker
+
 DOCUMENT_PATH = Path(__file__).parents[2] / "docs/promises.md"
 
 # By check: the totals of the schedules within the fault bound that this process has run.
@@ -18,6 +20,11 @@ class Promise(NamedTuple):
     audit_cell: str
     checks: list[str]
     rust_tests: list[str]
+
+
+def add_results(checker: Checker) -> None:
+    check_counts.update(checker.check_counts)
+    violation_counts.update({name: len(items) for name, items in checker.violations.items()})
 
 
 def read_promises() -> Iterator[Promise]:

@@ -155,9 +155,6 @@ class Scenario:
             }.issuperset(nodes),
         )
 
-    async def fetch_term(self) -> int:
-        return max(status.term for status in await self._fetch_statuses())
-
     async def _fetch_statuses(self) -> Sequence[NodeStatus]:
         return [
             await self.workload.connections[node].get_status(GetStatusRequest())
@@ -498,8 +495,8 @@ class Scenario:
         await self.wait_until_voting()
         await self.wait_for_calls(ALL_NODES)
 
-    async def start_attack(self, behavior: str, first_offset: int = 0) -> None:
-        nodes = self._attackers = await self.select_nodes(first_offset=first_offset)
+    async def start_attack(self, behavior: str, attackers: Sequence[int] = ()) -> None:
+        nodes = self._attackers = list(attackers) or await self.select_nodes()
         self.log_event(behavior, *nodes)
         self.history.attacks.append(Fault(nodes=nodes))
         self.deployment.start_attack(nodes, behavior)

@@ -2,13 +2,13 @@
 
 from audit.history import CheckFunction, History, Interval
 
-# The promises that only `Observation` events check.
-OBSERVED_PROMISES = (
+LIMIT_PROMISES = (
     *("offline_verification", "fair_limits", "term_kept", "foreign_data", "single_cluster_file"),
     *("administrator_threshold", "region_limit", "secrets", "revert"),
 )
-# Only `kernel_schedule.py` records these.
 KERNEL_PROMISES = ("next_hop", "kernel_table", "control_path", "weights")
+# The promises that only `Observation` events check.
+OBSERVED_PROMISES = (*LIMIT_PROMISES, *KERNEL_PROMISES, "gateway", "rejoin_cost")
 # `/ready/write` needs a view of at most 3 s, whose timestamp can be 0.5 s ahead.
 MAX_READY_DURATION_US = 3_500_000
 # Two segments of the least log limit, 4 MiB, and as much again for what is logged during a

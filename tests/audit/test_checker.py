@@ -33,7 +33,7 @@ from audit.history import (
     Write,
 )
 from audit.report import read_promises
-from audit.server_checks import KERNEL_PROMISES, OBSERVED_PROMISES
+from audit.server_checks import OBSERVED_PROMISES
 from audit.sessions import classify_output
 
 # Every node's secret key is 1.
@@ -269,7 +269,7 @@ def build_history():
     add_node_sample(history, 0)
     add_node_sample(history, 14, is_write_ready=False)
     add_limited_writes(history, 5)
-    for promise in (*OBSERVED_PROMISES, *KERNEL_PROMISES):
+    for promise in OBSERVED_PROMISES:
         history.record_observation(promise, "", 0, 0)
     history.writes.append(replace(history.writes[0], node=3, proof=b"invalid"))
     add_table_read(history, 1, 13, 4, SAVED_TABLE)
@@ -404,7 +404,7 @@ VIOLATIONS = [
     ("rate_limit", lambda history: add_limited_writes(history, *[6, 7, 8, 9] * 2)),
     *(
         (promise, lambda history, promise=promise: history.record_observation(promise, "", 0, 1))
-        for promise in (*OBSERVED_PROMISES, *KERNEL_PROMISES)
+        for promise in OBSERVED_PROMISES
     ),
     ("latency", lambda history: setattr(history.timed_writes[0], "end_us", 2_000_001)),
 ]

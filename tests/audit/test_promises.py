@@ -21,7 +21,7 @@ from audit.host_schedule import HOUR_S, HostSchedule
 from audit.origin_checks import ORIGIN_PROMISES
 from audit.processes import wait_until
 from audit.scenario import FOLLOWER_SESSIONS, start_scenario
-from audit.server_checks import KERNEL_PROMISES, OBSERVED_PROMISES
+from audit.server_checks import OBSERVED_PROMISES
 from audit.settings import ALL_NODES, CHECKS_LATENCY
 from audit.slow_catch_up import record_slow_catch_up
 from audit.timed_writer import WRITE_TIMEOUT_S
@@ -96,8 +96,7 @@ def check_promises(directory, inject_faults, operator_count=2):
             await asyncio.sleep(WRITE_TIMEOUT_S)
 
     history, checker = run_audit(directory, run_scenario, operator_count)
-    report.check_counts.update(checker.check_counts)
-    report.violation_counts.update({name: len(items) for name, items in checker.violations.items()})
+    report.add_results(checker)
     assert checker.violations.keys() - (set() if CHECKS_LATENCY else TIMING_PROMISES) == set()
     if CHECKS_LATENCY:
         assert checker.check_counts["latency"] == len(history.healthy_periods)
@@ -129,7 +128,7 @@ def test_promises_hold_under_crashes_partitions_and_disk_faults(tmp_path):
 
     checker = check_promises(tmp_path, inject_faults)
     assert set(list_unchecked_promises(checker)) == {
-        *("rate_limit", *ORIGIN_PROMISES, *OBSERVED_PROMISES, *KERNEL_PROMISES)
+        *("rate_limit", *ORIGIN_PROMISES, *OBSERVED_PROMISES)
     }
 
 

@@ -45,6 +45,8 @@ KERNEL_PREFIXES = [
     *IPv4Network("100.68.0.0/21").subnets(new_prefix=24),
     IPv4Network("100.69.0.0/16"),
 ]
+# A router announces these to a BGP gateway.
+GATEWAY_PREFIXES = list(IPv4Network("100.72.0.0/20").subnets(new_prefix=24))
 # These have candidates of several origins. The first covers the others of its family.
 ORIGIN_PREFIXES: list[Prefix] = [
     ip_network(text)
@@ -57,7 +59,7 @@ FORBIDDEN_PREFIXES = [IPv4Network("198.51.100.0/25"), IPv4Network("198.18.0.0/15
 UNPAIRED_PREFIXES: list[Prefix] = [COVERING_PREFIX, *CONTENDED_PREFIXES, *COMMAND_PREFIXES]
 UNPAIRED_PREFIXES += [RESTRICTED_PREFIX, *FORBIDDEN_PREFIXES, *TIMED_PREFIXES]
 UNPAIRED_PREFIXES += [ORDERED_PREFIX, DELIVERED_PREFIX, *ORIGIN_PREFIXES]
-UNPAIRED_PREFIXES += [*LIMITED_PREFIXES, *REVERTED_PREFIXES, *KERNEL_PREFIXES]
+UNPAIRED_PREFIXES += [*LIMITED_PREFIXES, *REVERTED_PREFIXES, *KERNEL_PREFIXES, *GATEWAY_PREFIXES]
 # A table read also names this many unused pairs, which requests may set while it is in flight.
 READ_AHEAD_PAIR_COUNT = 100
 ROUTE_COUNT = 4096
@@ -159,6 +161,16 @@ class Workload:
         self._history.writes.append(write)
         await self.record_reply(write, self.connections[node].submit(message))
         return write
+
+    async def commit_request(self, request: Request) -> Write:
+        """Submits `request` to random nodes until one returns a receipt."""
+        async with asyncio.timeout(TIMEOUT_S):
+            while True:
+                node = self._random.choice(ALL_NODES)
+                write = await self.submit_request(node, request, is_authorized=True)
+                if write.status == "OK":
+                    return write
+                await asyncio.sleep(RETRY_INTERVAL_S)
 
     async def _run_writer(self, node: int) -> None:
         permits = asyncio.Semaphore(MAX_PENDING_WRITE_COUNT)

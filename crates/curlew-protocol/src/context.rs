@@ -1,4 +1,4 @@
-//! What every component needs while it handles an event: identity, time, term and the outbox.
+//! What every component needs while it handles an event: identity, time, term, penalties and the outbox.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,7 +10,10 @@ use curlew_types::{
 use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
 
-use crate::interface::{Counters, Now, ReplicaConfig};
+use crate::LogRecord;
+use crate::interface::{Action, Counters, Now, ReplicaConfig};
+use crate::message::Message;
+use crate::misbehavior::{BAN_DURATION, Misbehavior};
 use crate::outbox::{Effect, Outbox};
 use crate::tuning::DELTA;
 
@@ -145,5 +148,48 @@ impl Context {
 
     pub fn get_region_peers(&self) -> NodeSet {
         self.get_region_members(self.node) & self.get_other_nodes()
+    }
+
+    pub fn is_banned(&self, peer: NodeIndex) -> bool {
+        (self.penalties.bans.get(&peer)).is_some_and(|ends_at| self.now < *ends_at)
+    }
+
+    pub fn has_evidence(&self, node: NodeIndex) -> bool {
+        self.penalties.evidence.contains_key(&node)
+    }
+
+    pub fn ban_peer(&mut self, peer: NodeIndex, misbehavior: Misbehavior) {
+        if peer == self.node || self.is_banned(peer) {
+            return;
+        }
+        self.penalties.bans.insert(peer, self.now + BAN_DURATION);
+        self.counters.disconnect_count += 1;
+        self.outbox.push_action(Action::Disconnect {
+            peer,
+            duration: BAN_DURATION,
+            reason: misbehavior.to_string(),
+        });
+    }
+
+    /// Stores the first valid evidence against each node. Passes it on if this node found it, or if
+    /// it concerns the proposer, whose removal needs the other nodes' complaints.
+    pub fn store_evidence(
+        &mut self,
+        evidence: Evidence,
+        is_found_here: bool,
+    ) -> Result<(), Misbehavior> {
+        if self.has_evidence(evidence.get_node()) {
+            return Ok(());
+        }
+        let node = evidence.verify(&self.cluster)?;
+        tracing::warn!(node, "stored evidence of two conflicting signed messages");
+        self.penalties.evidence.insert(node, evidence.clone());
+        self.outbox
+            .persist_record(LogRecord::Evidence(Box::new(evidence.clone())));
+        if is_found_here || Some(node) == self.get_proposer() {
+            let message = Message::Evidence(Box::new(evidence));
+            self.outbox.multicast(self.get_other_nodes(), message);
+        }
+        Ok(())
     }
 }

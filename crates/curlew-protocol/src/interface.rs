@@ -11,6 +11,7 @@ use curlew_types::{
 };
 
 use crate::catch_up::{Job, JobOutput, Progress};
+use crate::message::Priority;
 use crate::{
     Load, LogRecord, NonVotingReason, RateLimitState, Role, VerificationJob, VerificationOutput,
 };
@@ -121,14 +122,6 @@ pub enum Action {
         duration: Duration,
         reason: String,
     },
-}
-
-/// Transmission priority; a greater value is sent first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Priority {
-    Bulk,
-    Stream,
-    Control,
 }
 
 /// Why a request has no receipt. It may still be decided if its bytes have left this node.

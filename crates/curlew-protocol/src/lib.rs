@@ -27,9 +27,11 @@ mod outbox;
 mod pacemaker;
 mod recent_ids;
 mod replica;
+mod service_rate;
 #[cfg(test)]
 mod test_requests;
 pub mod tuning;
+mod verification;
 mod voting_ability;
 
 use curlew_safety::IdMap;
@@ -38,9 +40,12 @@ pub use curlew_safety::{
     RateLimitState, Recovery, RecoveryError, Role,
 };
 pub use interface::{
-    Action, Counters, Event, MAX_MESSAGE_BYTES, Now, PeerStatus, PreviousEpoch, Priority, Refusal,
+    Action, Counters, Event, MAX_MESSAGE_BYTES, Now, PeerStatus, PreviousEpoch, Refusal,
     ReplicaConfig, StateMachine, Status,
 };
-pub use mempool::{Admission, AdmissionPermit, Load, VerificationJob, VerificationOutput};
+pub use mempool::{Admission, AdmissionPermit};
+pub use message::Priority;
 pub use replica::Replica;
+pub use service_rate::Load;
+pub use verification::{VerificationJob, VerificationOutput};
 pub use voting_ability::NonVotingReason;

@@ -7,8 +7,8 @@ use curlew_types::{Cluster, Hash, NodeIndex, NodeSet};
 
 use super::Links;
 use crate::context::Context;
-use crate::interface::{Action, Priority};
-use crate::message::{Envelope, Message};
+use crate::interface::Action;
+use crate::message::{Envelope, Message, Priority};
 use crate::misbehavior::{Misbehavior, check_format};
 use crate::recent_ids::RecentIds;
 use crate::tuning::{FRESHNESS_TIMEOUT, get_repair_rate};

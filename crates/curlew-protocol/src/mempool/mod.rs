@@ -16,11 +16,10 @@ mod queue;
 mod rate_limits;
 mod recent_sum;
 mod retrieval;
-mod service_rate;
 mod store;
 mod throttle;
 mod tracker;
-mod verification;
+mod verifier;
 
 use std::time::Duration;
 
@@ -41,18 +40,17 @@ use self::queue::VerificationQueue;
 pub(crate) use self::rate_limits::BalanceReport;
 use self::rate_limits::RateLimits;
 use self::retrieval::Retrieval;
-pub use self::service_rate::Load;
-use self::service_rate::ServiceRate;
 pub(crate) use self::store::{BatchStore, Unusable};
 use self::throttle::Throttle;
-use self::verification::{Origin, Source, Verifier};
-pub use self::verification::{VerificationJob, VerificationOutput};
+use self::verifier::Verifier;
 use crate::context::Context;
 use crate::links::Links;
+use crate::service_rate::{Load, ServiceRate};
 use crate::tuning::{
     EFFICIENT_BATCH_BYTES, LAG_TIMEOUT, OVERDUE_TIMEOUT, REQUEST_LIFETIME, VERIFICATION_INTERVAL,
     get_lane_interval, get_min_tick,
 };
+use crate::verification::{Origin, Source, VerificationOutput};
 
 pub(crate) struct Mempool {
     store: BatchStore,

@@ -5,10 +5,10 @@ use std::time::Duration;
 use curlew_scheduling::FairQueue;
 use curlew_types::NodeIndex;
 
-use super::verification::Origin;
 use crate::context::Context;
 use crate::message::BatchBody;
 use crate::tuning::{REQUEST_LIFETIME, RETRY_TIMEOUT};
+use crate::verification::Origin;
 
 const MAX_QUEUED_BYTES: usize = 32 << 20;
 

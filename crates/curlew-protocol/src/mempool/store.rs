@@ -7,12 +7,12 @@ use curlew_types::{NodeIndex, NodeSet};
 use foldhash::HashMap;
 
 use super::Batch;
-use super::verification::Origin;
 use crate::context::Context;
 use crate::interface::MAX_MESSAGE_BYTES;
 use crate::message::{BatchBody, BatchId};
 use crate::outbox::Transmissions;
 use crate::tuning::{DELTA, RETENTION_TIMEOUT};
+use crate::verification::Origin;
 
 /// Above this, the oldest entries outside lanes are evicted early. A node fetches again what it still needs.
 const MAX_STORED_BYTES: usize = 64 << 20;

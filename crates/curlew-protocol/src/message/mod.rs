@@ -18,7 +18,6 @@ pub use self::envelope::Envelope;
 pub use self::lane::{LaneFetch, LaneHeader, LaneRange, LaneReport, MAX_LANE_LENGTH};
 use crate::NegativeBalances;
 use crate::Role;
-use crate::interface::Priority;
 
 /// Upper bound on the ids or gaps in one message.
 pub const MAX_LIST_LENGTH: usize = 1024;
@@ -155,6 +154,14 @@ pub struct LinkReport {
     /// The sender's median round trip to each region.
     pub round_trips_ms: Vec<Option<u16>>,
     pub unix_us: u64,
+}
+
+/// Transmission priority; a greater value is sent first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Priority {
+    Bulk,
+    Stream,
+    Control,
 }
 
 impl Message {

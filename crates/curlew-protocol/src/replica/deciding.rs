@@ -10,8 +10,8 @@ use curlew_types::{Adoption, Certificate, Height, NodeIndex, NodeSet, WireCertif
 use super::Replica;
 use crate::Role;
 use crate::catch_up::{self, CatchUp};
-use crate::interface::{Action, Priority};
-use crate::message::Message;
+use crate::interface::Action;
+use crate::message::{Message, Priority};
 use crate::misbehavior::Misbehavior;
 use crate::tuning::{FIRST_PROGRESS_TIMEOUT, IDLE_INTERVAL, RETENTION_TIMEOUT};
 

@@ -47,7 +47,7 @@ impl Load {
 }
 
 #[derive(Default)]
-pub(super) struct ServiceRate {
+pub(crate) struct ServiceRate {
     /// Sums that decay over `AVERAGING_INTERVAL`.
     byte_count: f64,
     busy_s: f64,

@@ -3,26 +3,18 @@
 use std::fmt;
 use std::sync::Arc;
 
+use curlew_safety::Batch;
 use curlew_table::Table;
 use curlew_types::{
     Cluster, NodeIndex, WireRequest, prefetch_requests, remove_redundant_requests, verify_requests,
 };
 
-use rand::RngExt;
-
-use super::Batch;
-use crate::context::Context;
-use crate::interface::Action;
 use crate::message::{BatchBody, BatchId};
 use crate::misbehavior::{Misbehavior, check_format};
-use crate::tuning::MAX_BATCH_BYTES;
-
-/// Each [`Source`] has this many jobs, so none can starve another.
-const MAX_JOB_COUNT: usize = 3;
 
 /// Where a job takes its input.
 #[derive(Clone, Copy, Debug)]
-pub(super) enum Source {
+pub(crate) enum Source {
     /// What proposals name, or are expected to.
     Store,
     Lanes,
@@ -32,7 +24,7 @@ pub(super) enum Source {
 
 /// Why a batch is verified, and who answers for its content.
 #[derive(Clone, Debug)]
-pub(super) enum Origin {
+pub(crate) enum Origin {
     /// A proposal names it, or is expected to.
     Proposed,
     Forwarded(NodeIndex),
@@ -42,93 +34,29 @@ pub(super) enum Origin {
     Lane(Option<NodeIndex>),
 }
 
-/// Starts the jobs, and counts those that run.
-#[derive(Default)]
-pub(super) struct Verifier {
-    /// By source.
-    job_counts: [usize; 3],
-    /// The input size of the running jobs of [`Source::Queue`].
-    queue_bytes: usize,
-}
-
-impl Verifier {
-    pub fn has_free_job(&self, source: Source) -> bool {
-        self.job_counts[source as usize] < MAX_JOB_COUNT
-    }
-
-    pub fn is_idle(&self, source: Source) -> bool {
-        self.job_counts[source as usize] == 0
-    }
-
-    pub fn is_busy(&self) -> bool {
-        self.job_counts != [0; 3]
-    }
-
-    pub fn get_queue_bytes(&self) -> usize {
-        self.queue_bytes
-    }
-
-    /// Returns the size of the job's input, or 0 if `source` has no free job or `take_input` no input.
-    pub fn start_job(
-        &mut self,
-        context: &mut Context,
-        decided: &Table,
-        source: Source,
-        mut take_input: impl FnMut(&Context) -> Option<(Origin, BatchBody)>,
-    ) -> usize {
-        let (mut inputs, mut byte_count) = (Vec::new(), 0);
-        while self.has_free_job(source)
-            && byte_count < MAX_BATCH_BYTES
-            && let Some((origin, body)) = take_input(context)
-        {
-            byte_count += body.get_byte_count();
-            inputs.push((origin, body));
-        }
-        if inputs.is_empty() {
-            return 0;
-        }
-        self.job_counts[source as usize] += 1;
-        self.queue_bytes += byte_count * usize::from(matches!(source, Source::Queue));
-        context.outbox.push_action(Action::Verify(VerificationJob {
-            source,
-            cluster: context.cluster.clone(),
-            decided: decided.clone(),
-            sample_index: context.rng.random::<u32>() as usize,
-            inputs,
-        }));
-        byte_count
-    }
-
-    pub fn finish_job(&mut self, output: VerificationOutput) -> Vec<BatchResult> {
-        self.job_counts[output.source as usize] -= 1;
-        self.queue_bytes -= output.byte_count * usize::from(matches!(output.source, Source::Queue));
-        output.results
-    }
-}
-
 /// A computation that the driver runs for [`crate::Action::Verify`].
 pub struct VerificationJob {
-    source: Source,
-    cluster: Arc<Cluster>,
+    pub(crate) source: Source,
+    pub(crate) cluster: Arc<Cluster>,
     /// The node's decided table. Requests that it dominates are dropped, except from a lane's batch.
-    decided: Table,
+    pub(crate) decided: Table,
     /// A secret random number.
-    sample_index: usize,
-    inputs: Vec<(Origin, BatchBody)>,
+    pub(crate) sample_index: usize,
+    pub(crate) inputs: Vec<(Origin, BatchBody)>,
 }
 
 /// An input's origin and id, and a batch of its remaining requests.
-type BatchResult = (Origin, BatchId, Result<Batch, Misbehavior>);
+pub(crate) type BatchResult = (Origin, BatchId, Result<Batch, Misbehavior>);
 
 #[derive(Debug)]
 pub struct VerificationOutput {
-    source: Source,
-    byte_count: usize,
-    results: Vec<BatchResult>,
+    pub(crate) source: Source,
+    pub(crate) byte_count: usize,
+    pub(crate) results: Vec<BatchResult>,
 }
 
 impl VerificationOutput {
-    pub(super) fn get_byte_count(&self) -> usize {
+    pub(crate) fn get_byte_count(&self) -> usize {
         self.byte_count
     }
 

@@ -105,7 +105,7 @@ pub const PEAK_REQUEST_RATE: usize = 20_000;
 pub const PEAK_BYTES_PER_SECOND: usize = PEAK_REQUEST_RATE * 110;
 /// The windows hold the requests that the cluster can process in this time.
 pub const TARGET_LATENCY: Duration = multiply_delta(8.0);
-/// The updates and requests that one proposal adds at most, so that its join delays no keep-alive.
+/// The work of the protocol thread that one proposal causes at most, in updates, so that its join delays no keep-alive.
 pub const MAX_PROPOSAL_COST: usize = 16_000;
 /// The bytes per second that all nodes together may nack.
 const REPAIR_BYTES_PER_SECOND: usize = 8 << 20;

@@ -20,10 +20,13 @@ use crate::context::Context;
 use crate::message::{BatchBody, MAX_LIST_LENGTH, MAX_PROPOSAL_BYTES};
 use crate::tuning::{EFFICIENT_BATCH_BYTES, MAX_PROPOSAL_COST, RETRY_TIMEOUT};
 
+/// The protocol thread's work for a request beside its updates, in updates.
+const REQUEST_JOIN_COST: usize = 3;
+
 /// Returns the part of [`MAX_PROPOSAL_COST`] that `batch` takes. Its signatures are verified on other threads.
 fn compute_join_cost(batch: &Batch) -> usize {
     let requests = batch.get_requests().iter();
-    (requests.map(|request| request.get_update_count() + 1)).sum()
+    (requests.map(|request| request.get_update_count() + REQUEST_JOIN_COST)).sum()
 }
 
 /// An honest request spends only a part of its latency between the proposer and the certificate.
@@ -251,5 +254,32 @@ impl ProposalQueue {
             self.undecided_bytes -= decided.iter().map(|entry| entry.data).sum::<usize>();
             self.decided_at = Some(context.now);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use curlew_types::genesis::{Spec, generate_cluster};
+
+    use super::*;
+    use crate::test_requests::{build_context, sign_withdrawal};
+    use crate::tuning::get_min_tick;
+
+    #[test]
+    fn limit_proposals_of_120_nodes_to_over_150_000_requests_per_second() {
+        let get_address = |node: u8| ([192, 0, 2, node], 7000).into();
+        let spec = Spec {
+            peer_addresses: (0..120).map(get_address).collect(),
+            ..Spec::new(120)
+        };
+        let generated = generate_cluster(&spec, &mut build_context(0).rng).unwrap();
+        let mut queue = ProposalQueue::default();
+        let requests = Vec::from_iter((1..=5_000).map(sign_withdrawal));
+        queue.add_requests(&requests, Limits::default(), Duration::ZERO);
+        assert!(queue.is_proposal_full());
+        let batches = queue.take_proposal();
+        let request_count: usize = batches.iter().map(|batch| batch.get_requests().len()).sum();
+        assert!(request_count as f64 / get_min_tick(&generated.cluster).as_secs_f64() > 150_000.0);
+        assert!(queue.has_requests());
     }
 }

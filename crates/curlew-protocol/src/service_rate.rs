@@ -9,7 +9,7 @@ use crate::tuning::{LAG_TIMEOUT, PEAK_BYTES_PER_SECOND, TARGET_LATENCY};
 
 /// The estimate of a node without work.
 const IDLE_BYTES_PER_SECOND: f64 = 2.25 * PEAK_BYTES_PER_SECOND as f64;
-const MIN_BYTES_PER_SECOND: f64 = PEAK_BYTES_PER_SECOND as f64 / 16.0;
+const MIN_BYTES_PER_SECOND: f64 = PEAK_BYTES_PER_SECOND as f64 / 64.0;
 /// Idle time counts with this weight as work at `IDLE_BYTES_PER_SECOND`, since a few small jobs prove little.
 const IDLE_WEIGHT: f64 = 0.05;
 /// The time constant of the moving averages.
@@ -153,7 +153,7 @@ mod tests {
     fn double_each_second_after_congestion() {
         let mut rate = ServiceRate::default();
         rate.record_congestion(Duration::ZERO);
-        for factor in [2.0, 4.0, 8.0] {
+        for factor in [2.0, 4.0, 8.0, 16.0, 32.0] {
             let load = run_load(&mut rate, 2_000_000, 0.5, 1);
             assert_eq!(load.bytes_per_second, factor * MIN_BYTES_PER_SECOND);
             assert!(load.is_saturated());

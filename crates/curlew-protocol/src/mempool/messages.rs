@@ -5,6 +5,7 @@ use curlew_types::NodeIndex;
 
 use super::Mempool;
 use super::queue::Class;
+use super::throttle::Flow;
 use crate::context::Context;
 use crate::interface::Action;
 use crate::links::Links;
@@ -15,6 +16,7 @@ use crate::tuning::MAX_BATCH_BYTES;
 impl Mempool {
     /// A busy source leaves half of the proposer's window to the others.
     fn must_wait(&self, context: &Context, source: NodeIndex) -> bool {
+        let source = Flow::ToProposer(source);
         let queued_bytes = self.queue.get_byte_count() + self.verifier.get_queue_bytes();
         self.throttle.is_blocked(source, context.now)
             || (self.throttle.is_busy(source, context.now)
@@ -94,7 +96,9 @@ impl Mempool {
         if self.is_proposing {
             // While certificates form without the sender, its batches can wait. A stall ends an honest
             // sender's block, since its windows close and nacks are then not charged.
-            if self.throttle.is_blocked(sender, context.now)
+            if self
+                .throttle
+                .is_blocked(Flow::ToProposer(sender), context.now)
                 || (self.must_wait(context, sender) && !self.proposal_queue.is_stalled(context))
             {
                 return Ok(());

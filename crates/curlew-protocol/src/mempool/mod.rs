@@ -41,7 +41,7 @@ pub(crate) use self::rate_limits::BalanceReport;
 use self::rate_limits::RateLimits;
 use self::retrieval::Retrieval;
 pub(crate) use self::store::{BatchStore, Unusable};
-use self::throttle::Throttle;
+use self::throttle::{Flow, Throttle};
 use self::verifier::Verifier;
 use crate::context::Context;
 use crate::links::Links;
@@ -108,7 +108,7 @@ impl Mempool {
             retrieval: Retrieval::new(cluster),
             queue: VerificationQueue::default(),
             verifier: Verifier::default(),
-            throttle: Throttle::new(cluster.get_node_count()),
+            throttle: Throttle::new(),
             service_rate: ServiceRate::default(),
             next_queue_job_at: Duration::ZERO,
             next_lane_job_at: None,
@@ -180,13 +180,19 @@ impl Mempool {
         requests: Vec<Request>,
         unavailable_reason: Option<String>,
     ) {
-        let admitted = (self.ingress).submit_requests(
+        let mut admitted = (self.ingress).submit_requests(
             context,
             safety,
             &self.rate_limits,
             requests,
             unavailable_reason,
         );
+        // In the forwards, a throttled operator would make the others wait.
+        let is_throttled = |request: &mut Request| {
+            (self.throttle)
+                .is_throttled(self.ingress.tracker.get_update_count(request.get_author()))
+        };
+        (self.writer).add_requests(admitted.extract_if(.., is_throttled).collect());
         self.forwarder.add_requests(admitted);
     }
 
@@ -307,7 +313,7 @@ impl Mempool {
         if self.writer.is_congested(context) {
             self.service_rate.record_congestion(now);
         }
-        (self.service_rate).poll(self.throttle.has_busy_source(now), now);
+        (self.service_rate).poll(self.throttle.is_active(), now);
         self.poll_lanes(context, chain, links);
         self.poll_forwards(context, chain, links, has_quorum);
         (self.proposal_queue.tracker).look_up_unproposed(chain, now, |_| false);
@@ -495,10 +501,10 @@ impl Mempool {
         for (origin, id, result) in self.verifier.finish_job(output) {
             if let Ok(batch) = &result {
                 let source = match origin {
-                    Origin::Lane(owner) => owner,
-                    Origin::Forwarded(peer) => Some(peer),
+                    Origin::Lane(owner) => owner.map(Flow::Lane),
+                    Origin::Forwarded(peer) => Some(Flow::ToProposer(peer)),
                     Origin::Nacked(peer) => {
-                        (!self.proposal_queue.is_stalled(context)).then_some(peer)
+                        (!self.proposal_queue.is_stalled(context)).then_some(Flow::ToProposer(peer))
                     }
                     Origin::Proposed => None,
                 };

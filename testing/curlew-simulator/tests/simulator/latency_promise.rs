@@ -249,7 +249,6 @@ fn keep_latency_promise_under_collusion_of_100_operators() {
 
 /// The operator offers twice the peak in single updates, through nodes that the others use too.
 #[test]
-#[should_panic(expected = "P5 is violated")]
 fn keep_latency_promise_beside_busy_operator() {
     let rewrite = "--rewrite-batch-size 1 --rewrite-rate 40000 --rewrite-count 160000";
     let load = "--nodes 8 --rate 4000 --cores 1.2 --fault-at-s 1 --duration-s 6";

@@ -22,7 +22,7 @@ use self::reporter::Reporter;
 use self::scheduler::Scheduler;
 pub(super) use self::writer::LaneWriter;
 use super::recent_sum::RecentSum;
-use super::throttle::Throttle;
+use super::throttle::{Flow, Throttle};
 use super::{Batch, BatchStore, Load};
 use crate::context::Context;
 use crate::interface::Action;
@@ -117,7 +117,7 @@ impl Lanes {
             (self.first_adoption_at).is_none_or(|time| !context.has_expired(time, RETRY_TIMEOUT));
         (0..).zip(&self.lanes).any(|(owner, lane)| {
             // The other nodes may hold this lane back too, so that the proposer lacks their reports.
-            if owner != context.node && throttle.was_blocked(owner, context.now) {
+            if owner != context.node && throttle.was_blocked(Flow::Lane(owner), context.now) {
                 return false;
             }
             let timeout = match owner == context.node

@@ -11,7 +11,7 @@ use curlew_types::{Cluster, NodeIndex};
 
 use super::lane::Lane;
 use crate::context::Context;
-use crate::mempool::throttle::Throttle;
+use crate::mempool::throttle::{Flow, Throttle};
 use crate::mempool::{BatchStore, Load};
 use crate::message::BatchBody;
 use crate::tuning::LAG_TIMEOUT;
@@ -86,7 +86,8 @@ impl Scheduler {
             let lane = &lanes[usize::from(owner)];
             id = (lane.find_unverified(store))
                 .filter(|entry| {
-                    entry.holders.len() >= quorum || !throttle.is_blocked(owner, context.now)
+                    entry.holders.len() >= quorum
+                        || !throttle.is_blocked(Flow::Lane(owner), context.now)
                 })
                 .filter(|entry| {
                     entry.holders.len() >= min_holder_count

@@ -49,6 +49,7 @@ pub use node::{create_genesis_directory, restore_directory, run_node, run_node_w
 pub use phases::{Milestone, MilestoneLog, MilestoneRecord, Subject};
 pub use table_usage::TableUsage;
 pub use voters::{
-    Voters, get_own_state_name, get_reason_name, get_voter_state_name, read_claimed_reason,
+    Voters, describe_closed_lanes, get_own_state_name, get_reason_name, get_voter_state_name,
+    read_claimed_reason,
 };
 pub use write_health::WriteHealth;

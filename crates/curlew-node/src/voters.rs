@@ -224,6 +224,17 @@ impl<'a> Voters<'a> {
     }
 }
 
+/// Returns the problem that `owners` have forked their lanes, unless there are none.
+pub fn describe_closed_lanes(owners: NodeSet) -> Option<String> {
+    (!owners.is_empty()).then(|| {
+        format!(
+            "Nodes that signed two batches for one position of their lane: {}. Their keys are \
+             compromised or run twice, so replace them. Until then they commit no large request.",
+            format_nodes(owners)
+        )
+    })
+}
+
 fn format_nodes(nodes: NodeSet) -> String {
     Vec::from_iter(nodes.iter().map(|node| node.to_string())).join(", ")
 }

@@ -180,6 +180,8 @@ pub struct Status {
     pub has_timed_out_request: bool,
     pub load: Load,
     pub evidence: Vec<Evidence>,
+    /// The nodes that have signed two batches for one position in this epoch.
+    pub closed_lanes: NodeSet,
     pub rate_limits: RateLimitState,
     pub counters: Counters,
 }

@@ -60,6 +60,7 @@ pub(crate) fn build_node_status(shared: &Shared, status: &Status) -> NodeStatus 
             completed_fraction: progress.fraction,
         }),
         evidence: status.evidence.iter().map(encode_field).collect(),
+        closed_lanes: status.closed_lanes.iter().map(u32::from).collect(),
         version: curlew_server::VERSION.to_owned(),
         wide_area_catch_up_bytes: status.counters.wide_area_catch_up_bytes,
         announced_request_count: status.counters.announced_request_count,

@@ -72,7 +72,7 @@ fn register_status_gauges(registry: &mut Registry, shared: &Shared, snapshot: &S
         ("lost_nodes", "Reachable nodes with a lost disk", voters.filter_nodes(NonVotingReason::LostDisk).len() as f64),
         ("connected_peers", "Peers whose direct link is up", status.peers.len() as f64),
         ("clock_offset_seconds", "This clock minus the median of the peers", status.clock_offset_ms as f64 / 1e3),
-        ("equivocating_nodes", "Nodes that signed conflicting messages", status.evidence.len() as f64),
+        ("equivocating_nodes", "Nodes that signed conflicting messages", (status.closed_lanes | status.evidence.iter().map(curlew_types::Evidence::get_node).collect()).len() as f64),
         ("pending_requests", "Requests voted for and undecided", status.pending_request_count as f64),
         ("forwarded_requests", "Requests forwarded and undecided", status.forwarded_request_count as f64),
         ("max_entries", "The cluster file's max_entry_count", cluster.get_file().max_entry_count as f64),

@@ -15,7 +15,9 @@ use crate::TableUsage;
 use crate::api::build_node_status;
 use crate::readiness::{check_reads, check_writes};
 use crate::shared::Shared;
-use crate::voters::{Voters, get_own_state_name, get_reason_name, get_voter_state_name};
+use crate::voters::{
+    Voters, describe_closed_lanes, get_own_state_name, get_reason_name, get_voter_state_name,
+};
 
 type ErrorResponse = (StatusCode, Json<Value>);
 
@@ -31,6 +33,7 @@ pub(super) async fn report_status(State(shared): State<Arc<Shared>>) -> Json<Val
     let writes = shared.metrics.writes.get_health(protocol);
     let mut problems = voters.describe_problems(writes);
     problems.extend(TableUsage::from_status(&status, file).describe_problem());
+    problems.extend(describe_closed_lanes(protocol.closed_lanes));
     let nodes = (0..).zip(&file.nodes).map(|(index, info)| {
         let peer = protocol.peers.iter().find(|peer| peer.node == index);
         let link = match peer {
@@ -70,6 +73,7 @@ pub(super) async fn report_status(State(shared): State<Arc<Shared>>) -> Json<Val
             "completed_fraction": progress.completed_fraction,
         })),
         "evidence": protocol.evidence.iter().map(Evidence::get_node).collect::<Vec<_>>(),
+        "closed_lanes": Vec::from_iter(protocol.closed_lanes.iter()),
         "regions": file.regions,
         "nodes": nodes.collect::<Vec<_>>(),
         "commit_latency_ms": shared.metrics.commit_latency.list_samples_ms(),

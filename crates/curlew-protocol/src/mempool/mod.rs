@@ -121,6 +121,10 @@ impl Mempool {
         self.ingress.tracker.get_request_count()
     }
 
+    pub fn get_closed_lanes(&self) -> NodeSet {
+        self.lanes.get_closed_lanes()
+    }
+
     pub fn get_load(&self) -> Load {
         self.service_rate.get_load()
     }

@@ -456,6 +456,7 @@ impl StateMachine for Replica {
             has_timed_out_request: self.mempool.has_timed_out_request(context.now),
             load: self.mempool.get_load(),
             evidence: context.penalties.evidence.values().cloned().collect(),
+            closed_lanes: self.mempool.get_closed_lanes(),
             rate_limits: self.mempool.get_rate_limit_state(context),
             counters: context.counters,
         }

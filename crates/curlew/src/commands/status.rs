@@ -183,6 +183,11 @@ impl ClusterReport<'_> {
         let usage =
             self.find_median(|status| TableUsage::from_status(status, self.cluster.get_file()));
         problems.extend(usage.describe_problem());
+        let is_closed = |node: &NodeIndex| {
+            self.find_median(|status| status.closed_lanes.contains(&u32::from(*node)))
+        };
+        let closed_lanes = self.cluster.get_all_nodes().iter().filter(is_closed);
+        problems.extend(curlew_node::describe_closed_lanes(closed_lanes.collect()));
         problems
     }
 
@@ -272,6 +277,7 @@ impl ClusterReport<'_> {
                     "has_quorum": status.has_quorum,
                     "quorum_margin": self.get_quorum_margin(status),
                     "is_sealed": status.is_sealed,
+                    "closed_lanes": status.closed_lanes,
                     "write_latency_ms": status.write_latency_ms,
                     "reachable_peers": peers,
                     "route_count": status.route_count,

@@ -49,6 +49,10 @@ fn keep_term_when_two_nodes_show_their_forks_only_to_proposer() -> Result<()> {
     owners.send_reports(&mut simulator, recipients)?;
     simulator.run_for(3 * SECOND)?;
     assert_eq!(get_term(&simulator), term, "an honest proposer is replaced");
+    for node in simulator.get_honest_nodes().iter() {
+        let closed_lanes = simulator.get_status(node).map(|status| status.closed_lanes);
+        assert_eq!(closed_lanes, Some(faulty_nodes), "node {node}");
+    }
     Ok(())
 }
 

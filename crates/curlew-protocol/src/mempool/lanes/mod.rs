@@ -85,6 +85,10 @@ impl Lanes {
         &self.lanes[usize::from(owner)]
     }
 
+    pub fn get_closed_lanes(&self) -> NodeSet {
+        self.forks.keys().copied().collect()
+    }
+
     pub fn get_awaited_height(&self) -> Option<Height> {
         self.awaited_height
     }
@@ -340,7 +344,7 @@ impl Lanes {
                 self.scheduler.wake();
             }
         }
-        (self.repair).record_report(report.lanes - self.forks.keys().copied().collect());
+        (self.repair).record_report(report.lanes - self.get_closed_lanes());
         Ok(())
     }
 

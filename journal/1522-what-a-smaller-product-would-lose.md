@@ -1,8 +1,8 @@
 # What a smaller product would lose
 
 **Goal.** [1282](1282-the-size-of-the-product.md) missed 68,540 lines by about 11,300, and found no copies to merge. This review looked for code that can go without the loss of a documented behavior or a test.
-It read about 30,000 of the 90,165 lines: catch-up, the client without its submissions, the command line, the archive, the testnet, TLS, storage, and the BGP import.
-It did not read the mempool, the mesh, the server, the relay's kernel routes or the table.
+It read about 30,000 of the 90,165 lines: catch-up, the client without its submissions, the command line, the archive, the testnet, TLS, storage, the BGP import, and the table's encodings.
+It did not read the mempool, the mesh, the server, the relay's kernel routes or the types.
 
 **Result: still a miss.** By `scripts/count-lines COMMIT~ COMMIT`:
 
@@ -41,5 +41,5 @@ The goal needs three of them. Smaller candidates remain, each below 100 lines: `
 
 ## Import cycles
 
-`scripts/find-import-cycles` lists the sibling modules that import each other. In the client, a `Connector` holds the request streams that its clients share, and those streams dial through a `Connector`.
-That cycle is in the data. Only type erasure would remove it from the imports, so it stays.
+`scripts/find-import-cycles` lists the sibling modules that import each other, and now finds none. Most cycles came from a type that both modules use, and ended when it moved to a file of its own.
+The protocol crate and the client followed after this count, for 25 more lines.

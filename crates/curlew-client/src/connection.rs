@@ -23,8 +23,8 @@ use tower::Service;
 use tower::util::BoxService;
 
 use crate::certificates::CertificateCache;
-use crate::client::submit::SharedStreams;
 use crate::configuration_history::ConfigurationHistory;
+use crate::submission::SharedStreams;
 use crate::transfer_monitor::{MonitoredStream, TransferMonitor};
 use crate::{ClientConfig, Error, Result};
 

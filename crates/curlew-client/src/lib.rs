@@ -2,6 +2,7 @@
 
 mod certificates;
 mod client;
+mod clock;
 mod computation;
 mod config;
 pub mod configuration_history;
@@ -13,6 +14,7 @@ mod failure;
 pub mod fleet;
 pub mod follower;
 mod storage_warning;
+mod submission;
 pub mod table_sync;
 mod transfer_monitor;
 mod version_tag;
@@ -26,16 +28,14 @@ pub mod dispatch {
     pub use crate::failure::{FailureKind, NodeFailure};
 }
 
-pub use client::{
-    Client, Commit, MAX_SUBMISSION_COUNT, ProvenCandidates, Read, RouteChange, SUBMIT_TIMEOUT,
-    SubmitCounts, ViewWatch,
-};
+pub use client::{Client, ProvenCandidates, Read, RouteChange, SUBMIT_TIMEOUT, ViewWatch};
 pub use config::ClientConfig;
 pub use connection::Connector;
 pub use curlew_rpc::{proto, tls};
 pub use error::{Error, Result};
 pub use failure::sanitize_message;
 pub use storage_warning::STORAGE_LOG_TARGET;
+pub use submission::{Commit, MAX_SUBMISSION_COUNT, SubmitCounts};
 pub use version_tag::VersionTag;
 pub use writer::{
     BatchCommit, BatchResult, BatchWriter, EarlierWrites, Pipeline, PlannedChange, QueueLock,

@@ -1,7 +1,7 @@
 //! The client: signs, submits, fails over, reads and verifies. It trusts the cluster file and no node.
 
 mod attempts;
-pub(crate) mod clock;
+mod clock_comparison;
 pub(crate) mod epoch_starts;
 mod epochs;
 mod fresh;
@@ -35,13 +35,13 @@ use parking_lot::Mutex;
 use pool::ConnectionPool;
 pub use read::{ProvenCandidates, Read};
 use search::ReadState;
-use submit::SubmitState;
-pub use submit::{Commit, MAX_SUBMISSION_COUNT, SUBMIT_TIMEOUT, SubmitCounts};
+pub use submit::SUBMIT_TIMEOUT;
 use versions::VersionTracker;
 pub use watch::ViewWatch;
 
 use crate::failure::{FailureKind, NodeFailure};
 use crate::get_unix_time_us;
+use crate::submission::SubmitState;
 use crate::{ClientConfig, Connector, Error, Result};
 
 /// Limit on one status call, connection set-up included.

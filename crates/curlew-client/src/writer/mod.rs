@@ -40,8 +40,8 @@ use self::refused::iter_entries;
 pub use self::retries::retry_read;
 use self::undecided::{RecordDirectory, UndecidedRequests};
 pub use self::write::Write;
-use crate::client::clock::Clock;
 use crate::client::epoch_starts::EpochStarts;
+use crate::clock::Clock;
 use crate::{Client, Error, Read, Result, SUBMIT_TIMEOUT};
 
 /// Signs and submits for one operator key and one origin.

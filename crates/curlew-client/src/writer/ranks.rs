@@ -10,8 +10,8 @@ use tokio::time::Instant;
 use super::change::{PlannedChange, VersionPolicy};
 use super::successor::{advance_successor, compute_successor, is_successor_issued_between};
 use crate::SUBMIT_TIMEOUT;
-use crate::client::clock::{Clock, MAX_CLOCK_AGE};
 use crate::client::versions::VersionTracker;
+use crate::clock::{Clock, MAX_CLOCK_AGE};
 use crate::version_tag::{VersionTag, round_up_version};
 
 /// A change needs evidence of the epoch from at most this long before it was issued.

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 
 use super::change::{PlannedChange, VersionPolicy, WriteCommit};
 use super::ranks::{Rank, RankAssigner};
-use crate::client::clock::Clock;
+use crate::clock::Clock;
 
 /// Changes that one request commits together. After a failure it may be submitted again, and keeps
 /// its ranks.

@@ -15,15 +15,16 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until, timeout};
 use tonic::{Code, Status};
 
+use super::Tag;
 use super::dispatcher::{Command, Dispatcher};
-use super::stream::{RequestStream, StreamEvent, VerifiedCommit, call_node, verify_receipts};
+use super::stream::{RequestStream, StreamEvent, call_node, verify_receipts};
 use super::stream_set::StreamIndex;
 use super::timeouts::{ADMISSION_GRACE, HEDGE_TIMEOUT, SUBMIT_TIMEOUT};
-use super::{SubmitCounts, Tag};
-use crate::client::clock::Clock;
 use crate::client::placement::MAX_CONNECTION_COUNT;
 use crate::client::pool::ConnectionPool;
+use crate::clock::Clock;
 use crate::failure::NodeFailure;
+use crate::submission::{Submission, SubmitCounts, VerifiedCommit};
 use crate::{Connector, Result};
 
 /// Most responses between two runs of the timers, so that a node cannot stop those by flooding.
@@ -33,14 +34,6 @@ enum Completion {
     Verification(StreamIndex, Result<Vec<(Tag, VerifiedCommit)>, NodeFailure>),
     Call(NodeIndex, Tag, Box<Result<VerifiedCommit, NodeFailure>>),
     None,
-}
-
-pub struct Submission {
-    pub request: WireRequest,
-    pub deadline: Instant,
-    /// With the nodes' clock, they do not admit bytes that arrive long after the submission's end.
-    pub clock: Option<Clock>,
-    pub result: oneshot::Sender<Result<VerifiedCommit>>,
 }
 
 struct Caller {

@@ -12,73 +12,23 @@ mod stream_state;
 mod tests;
 mod timeouts;
 
-use std::num::NonZeroU32;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
-use curlew_types::{Certificate, NodeIndex, Outcome, Receipt, WireRequest};
-use parking_lot::Mutex;
-use tokio::sync::{Semaphore, mpsc, oneshot};
+use curlew_types::WireRequest;
+use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use self::driver::{Driver, Submission};
+use self::driver::Driver;
 pub use self::timeouts::SUBMIT_TIMEOUT;
 use self::timeouts::compute_size_delay;
 use super::Client;
-use super::clock::Clock;
 use super::minimum_read_height::Durability;
+use crate::clock::Clock;
+use crate::submission::{Commit, MAX_SUBMISSION_COUNT, Submission, SubmitCounts, SubmitState};
 use crate::{Connector, Error, Result};
-
-/// Most submissions that one client runs at once. It bounds the client's memory.
-pub const MAX_SUBMISSION_COUNT: NonZeroU32 = NonZeroU32::new(1 << 17).unwrap();
 
 /// Identifies a submission within one client, on all its streams.
 pub type Tag = u64;
-
-/// A verified receipt.
-#[derive(Clone, Debug)]
-pub struct Commit {
-    pub receipt: Receipt,
-    pub certificate: Certificate,
-    /// One per update, in request order.
-    pub outcomes: Vec<Outcome>,
-    /// The node that sent the receipt.
-    pub node: NodeIndex,
-}
-
-/// The work that failures and delays have caused the streams of one client.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct SubmitCounts {
-    /// Each stream has its own connection.
-    pub opened_stream_count: u64,
-    /// Transmissions of a request after its first one.
-    pub hedged_request_count: u64,
-}
-
-/// The request streams that the clients of one [`Connector`] share, in all epochs.
-pub struct SubmitState {
-    permits: Semaphore,
-    counts: Arc<Mutex<SubmitCounts>>,
-    driver: Mutex<Option<mpsc::UnboundedSender<Submission>>>,
-}
-
-/// Weak, so that the streams close with the last client.
-#[derive(Clone, Debug, Default)]
-pub struct SharedStreams(Arc<Mutex<Weak<SubmitState>>>);
-
-impl SharedStreams {
-    pub fn get_state(&self) -> Arc<SubmitState> {
-        let mut shared = self.0.lock();
-        shared.upgrade().unwrap_or_else(|| {
-            let state = Arc::new(SubmitState {
-                permits: Semaphore::new(MAX_SUBMISSION_COUNT.get() as usize),
-                counts: Arc::default(),
-                driver: Mutex::default(),
-            });
-            *shared = Arc::downgrade(&state);
-            state
-        })
-    }
-}
 
 impl SubmitState {
     fn start_submission(&self, connector: &Connector, submission: Submission) {

@@ -7,19 +7,19 @@ use curlew_rpc::proto::{
     split_into_messages,
 };
 use curlew_rpc::transport::Channel;
-use curlew_table::{Entry, Prefix};
 use curlew_types::{Certificate, NodeIndex, Receipt, WireCertificate, WireRequest};
 use futures::stream::{self, AbortHandle, BoxStream};
 use futures::{FutureExt, StreamExt, TryFutureExt};
 use tokio::sync::mpsc;
 
+use super::Tag;
 use super::stream_set::StreamIndex;
-use super::{Commit, Tag};
 use crate::Connector;
 use crate::client::MAX_INLINE_PROOF_BYTES;
 use crate::client::pool::{Connection, ConnectionPool, SharedChannel};
 use crate::computation::run_computation;
 use crate::failure::{FailureKind, NodeFailure};
+use crate::submission::{Commit, VerifiedCommit};
 
 /// Further messages to a node that does not read are dropped, and their requests time out.
 const MAX_UNSENT_MESSAGE_COUNT: usize = 8192;
@@ -29,9 +29,6 @@ pub type StreamEvent = (
     StreamIndex,
     Result<Option<SubmitStreamResponse>, NodeFailure>,
 );
-
-/// A commit, and the entries that have superseded some of its updates.
-pub type VerifiedCommit = (Commit, Vec<(Prefix, Entry)>);
 
 /// Dropping this value ends its events and closes the connection.
 pub struct RequestStream {

@@ -50,7 +50,7 @@ impl Rate {
 }
 
 fn is_half_empty(bucket: &TokenBucket, now: Duration) -> bool {
-    bucket.get_missing_token_count(now) as usize >= GUARANTEED_RATE / 2
+    bucket.get_balance_s(0, now) <= 0.5
 }
 
 pub(crate) struct Throttle {
@@ -234,9 +234,9 @@ mod tests {
         }
         // Half of the bucket is charged without a lookup, and then each new request once.
         let flow = Flow::Lane(2);
-        throttle.charge_batch(&build_batch(70_000..70_400), Some(flow), &table, now);
+        throttle.charge_batch(&build_batch(70_000..70_500), Some(flow), &table, now);
         assert!(!throttle.is_busy(flow, now));
-        throttle.charge_batch(&build_batch(80_000..80_200), Some(flow), &table, now);
+        throttle.charge_batch(&build_batch(80_000..80_100), Some(flow), &table, now);
         assert!(throttle.is_busy(flow, now) && !throttle.was_blocked(flow, now));
     }
 

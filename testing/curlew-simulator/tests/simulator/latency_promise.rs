@@ -241,10 +241,12 @@ fn keep_latency_promise_under_collusion_at_peak() {
 #[should_panic(expected = "P5 is violated")]
 fn keep_latency_promise_under_collusion_of_100_operators() {
     let load = "--nodes 10 --rate 2000 --cores 1.5 --fault-at-s 1 --duration-s 6";
-    let report =
-        simulate_load(&format!("voters-collude --colluding-operators 100 {load}")).unwrap();
-    assert_eq!(report.total.failed_count, 0);
-    assert_promise(&report);
+    for seed in 1..=5 {
+        let arguments = format!("voters-collude --colluding-operators 100 {load} --seed {seed}");
+        let report = simulate_load(&arguments).unwrap();
+        assert_eq!(report.total.failed_count, 0);
+        assert_promise(&report);
+    }
 }
 
 /// The operator offers twice the peak in single updates, through nodes that the others use too.

@@ -27,11 +27,12 @@ impl Membership {
 }
 
 /// Checks that this host could run the node at `index` of the cluster file that `plan` leads to.
+/// Returns that node's keys.
 pub(crate) fn check_plan_keys(
     key_file: &Path,
     plan: &ClusterFile,
     index: usize,
-) -> Result<(), Error> {
+) -> Result<NodeKeys, Error> {
     Ok(parse_file(
         "key_file",
         &select_key_file(key_file, plan)?,
@@ -51,7 +52,7 @@ pub(crate) fn check_plan_keys(
                     "neither this file nor KEY_FILE.next holds the keys of nodes[{index}]"
                 )));
             }
-            Ok(())
+            Ok(keys)
         },
     )?)
 }

@@ -15,7 +15,6 @@ The [manual](../README.md#manual) describes the present, and the status says wha
 | [390](390-crates-by-job.md) | Crates by job, and files of the release as a fixture | In use |
 | [1282](1282-the-size-of-the-product.md) | The size of the product: a miss | Measurement |
 | [1520](1520-the-manual-read-without-the-code.md) | The manual, read without the code | Review |
-| [1540](1540-an-audit-of-the-remaining-promises.md) | An audit of the remaining promises | Review |
 | [1522](1522-what-a-smaller-product-would-lose.md) | What a smaller product would lose | Measurement |
 
 ## Safety and restarts
@@ -324,6 +323,7 @@ The [manual](../README.md#manual) describes the present, and the status says wha
 | [470](470-elections-while-nodes-restart.md) | Elections while nodes restart | In use |
 | [1163](1163-second-reading.md) | Second reading of the tests that the redesigns changed | Review |
 | [1340](1340-an-audit-of-the-features-since-0-4-0.md) | An audit of the features since 0.4.0 | In use |
+| [1540](1540-an-audit-of-the-remaining-promises.md) | An audit of the remaining promises | In use |
 
 ## Bugs
 

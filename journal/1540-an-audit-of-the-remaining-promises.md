@@ -39,7 +39,8 @@ N10 stays with its Rust tests, since it needs the programs or files of earlier r
 | Wait for one new view | A node verifies certificates lazily, so that view can be from before the cut. Not built. |
 | Wait for two | Chosen. By count that is two ticks under load, and up to 0.6 s in an idle cluster. |
 
-A node whose outgoing links alone are cut still gets views, so that known issue stays.
+A node whose outgoing links alone are cut still gets views, so that known issue stays. So does a node that lags: on 16 nodes and a starved machine, two answers
+still came 270 and 450 ms into a split, after two more views. Only the exact option would prevent that. The check stays strict.
 
 ## Wrong guesses
 

@@ -121,11 +121,14 @@ impl BootRequests {
         }
     }
 
+    pub fn restart_timers(&mut self, now: Duration) {
+        (self.watched.values_mut()).for_each(|watched| watched.since = now);
+    }
+
     pub fn enter_term(&mut self, context: &mut Context) {
         self.queued.clear();
-        for watched in self.watched.values_mut() {
-            (watched.since, watched.next_offer_at) = (context.now, context.now);
-        }
+        self.restart_timers(context.now);
+        (self.watched.values_mut()).for_each(|watched| watched.next_offer_at = context.now);
         let proposer = context.get_proposer().into_iter().collect();
         self.send_own_request(context, proposer);
         self.own_ticks.send_newest(context, proposer);

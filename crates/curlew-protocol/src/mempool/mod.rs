@@ -385,6 +385,7 @@ impl Mempool {
             self.forwarder.record_missing_quorum(context.now);
             self.writer.record_missing_quorum(context.now);
             self.lanes.restart_timers(context.now);
+            self.boot_requests.restart_timers(context.now);
         }
     }
 

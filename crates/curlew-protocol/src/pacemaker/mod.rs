@@ -19,7 +19,7 @@ use crate::links::Links;
 use crate::message::Message;
 use crate::outbox::Effect;
 use crate::tuning::{
-    COMPLAINT_INTERVAL, FIRST_PROGRESS_TIMEOUT, FRESHNESS_TIMEOUT, HEARTBEAT_INTERVAL, LAG_TIMEOUT,
+    COMPLAINT_INTERVAL, FIRST_PROGRESS_TIMEOUT, FRESHNESS_TIMEOUT, HEARTBEAT_INTERVAL,
     PROGRESS_TIMEOUT, SILENCE_TIMEOUT,
 };
 
@@ -238,7 +238,7 @@ impl Pacemaker {
             Some("the proposer is unreachable or cannot vote")
         } else if has_expired(self.progress_at, progress_timeout) {
             Some("no fresh certificate has arrived")
-        } else if observations.has_overdue_request && has_expired(None, LAG_TIMEOUT) {
+        } else if observations.has_overdue_request {
             Some("a request is overdue")
         } else if observations.is_forwarding_ignored {
             Some("the proposer ignores most forwards")

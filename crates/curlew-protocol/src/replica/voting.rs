@@ -94,6 +94,10 @@ impl Replica {
         let Some((signed, batches)) = next else {
             return;
         };
+        // Behind a backlog, the proposer's next messages are queued too.
+        if signed.header.height > self.context.get_range_start() {
+            self.pacemaker.record_proposer_message(&self.context);
+        }
         self.prepare_chain(signed.parent, &batches);
         self.safety.extend_chain(&batches, |_| signed.header);
         self.handle_built_proposal(&signed, &batches);

@@ -106,7 +106,7 @@ impl Lanes {
     /// Returns whether the proposer has left a reported batch undecided for too long; in other lanes, as of `time`.
     /// Another node's lane gets longer, since only this node may have seen a quorum for it. So does the
     /// own one while it `is_delayed` or the load is far above the peak: the proposer may then be that far behind.
-    /// A batch needs a round trip from its proposal to its decision. So it is overdue that much earlier if
+    /// A batch needs a round trip from its proposal to its decision. So it is overdue earlier if
     /// a node that `has_built_proposals` finds it in none, although the proposer is nearly idle.
     pub fn has_overdue_batch(
         &self,
@@ -124,12 +124,11 @@ impl Lanes {
             if owner != context.node && throttle.was_blocked(Flow::Lane(owner), context.now) {
                 return false;
             }
-            let timeout = match owner == context.node
-                && !is_delayed
-                && context.now >= self.overloaded_until
-            {
-                true => DECISION_TIMEOUT,
-                false => OVERDUE_TIMEOUT,
+            let is_prompt =
+                owner == context.node && !is_delayed && context.now >= self.overloaded_until;
+            let (proposal_timeout, timeout) = match is_prompt {
+                true => (RETRY_TIMEOUT, DECISION_TIMEOUT),
+                false => (OVERDUE_TIMEOUT - RETRY_TIMEOUT, OVERDUE_TIMEOUT),
             };
             // A proposer must not be able to silence an owner by keeping it behind.
             let time = if owner == context.node {
@@ -150,7 +149,7 @@ impl Lanes {
                         && has_expired(
                             entry,
                             self.restarted_at.max(self.full_proposal_at),
-                            timeout - RETRY_TIMEOUT,
+                            proposal_timeout,
                         ))
             })
         })

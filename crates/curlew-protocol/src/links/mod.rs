@@ -51,6 +51,9 @@ struct Link {
     is_probe_due: bool,
     round_trips: VecDeque<Duration>,
     min_round_trip: Option<Duration>,
+    /// The latest sample, which includes both nodes' queues. It is at most `2 * DELTA` above the median,
+    /// since a probe may have waited for a cut to heal.
+    current_round_trip: Duration,
     clock_offset_us: i64,
     reported_height: Height,
     reported_peers: NodeSet,
@@ -329,6 +332,9 @@ impl Links {
         if let Some(sent_at) = probed_at {
             push_sample(&mut link.round_trips, context.now - sent_at);
             link.min_round_trip = link.round_trips.iter().min().copied();
+            let median = compute_median(link.round_trips.iter().copied().collect());
+            link.current_round_trip =
+                (context.now - sent_at).min(median.unwrap_or_default() + 2 * DELTA);
             self.responders.insert(peer);
         }
         if report.is_acknowledged {
@@ -446,14 +452,11 @@ impl Links {
     }
 
     /// Returns the longest round trip after the `f` longest, so at most that of an honest node.
-    /// Each is the latest sample, which includes both nodes' queues, but at most `2 * DELTA` of them:
-    /// a probe may have waited for a cut to heal. Absent peers keep their last measurement.
+    /// Absent peers keep their last measurement.
     pub fn measure_quorum_round_trip(&self) -> Duration {
-        let get_latest =
-            |link: &Link| Some((link.min_round_trip? + 2 * DELTA).min(*link.round_trips.back()?));
-        let mut round_trips: Vec<_> = self.links.iter().map(get_latest).collect();
+        let mut round_trips = Vec::from_iter(self.links.iter().map(|link| link.current_round_trip));
         let index = round_trips.len() - 1 - self.cluster.get_max_faulty_count();
-        round_trips.select_nth_unstable(index).1.unwrap_or_default()
+        *round_trips.select_nth_unstable(index).1
     }
 
     /// Returns this node's median round trip to each region.

@@ -11,6 +11,8 @@ use curlew_simulator::adversary::build_attack_factory;
 use curlew_simulator::byzantine::{AttackConfig, Behavior};
 use curlew_simulator::{Config, Fault, Simulator, build_update};
 use curlew_types::NodeSet;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha12Rng;
 
 use crate::{
     COMMIT_TIMEOUT, SECOND, build_large_updates, find_failover_term, get_counters, get_term,
@@ -326,5 +328,23 @@ fn join_each_request_once_across_failed_terms() -> Result<()> {
     let term_change_count = get_counters(&simulator, proposer).term_change_count;
     assert!(term_change_count >= previous.term_change_count + 4);
     assert_eq!(count_joins(&simulator), previous.joined_request_count + 100);
+    Ok(())
+}
+
+/// The shortest round trips stay short, as on links with deep queues.
+#[test]
+fn commit_although_most_messages_take_seconds() -> Result<()> {
+    for seed in 0..3 {
+        let (mut simulator, proposer) = start_cluster(Config::new(7, seed))?;
+        let mut rng = ChaCha12Rng::seed_from_u64(seed);
+        simulator
+            .set_message_filter(move |_, _, _| Some(2 * SECOND * u32::from(rng.random_bool(0.7))));
+        simulator.run_for(30 * SECOND)?;
+        let term = get_term(&simulator);
+        for _ in 0..5 {
+            crate::commit_update(&mut simulator, proposer, 30 * SECOND)?;
+        }
+        assert_eq!(get_term(&simulator), term);
+    }
     Ok(())
 }

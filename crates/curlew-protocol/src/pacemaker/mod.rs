@@ -12,7 +12,7 @@ use curlew_types::{
 
 use self::elections::Elections;
 use self::placement::Placement;
-use self::takeover::Takeover;
+pub(crate) use self::takeover::Takeover;
 use crate::LogRecord;
 use crate::context::{Context, Term};
 use crate::links::Links;
@@ -27,6 +27,7 @@ const SILENCE_COMPLAINT: &str = "the proposer is silent";
 
 /// What the other components have observed of the proposer.
 pub(crate) struct Observations {
+    pub silent_since: Duration,
     pub has_overdue_request: bool,
     pub is_forwarding_ignored: bool,
     /// Moving the proposer would interrupt the drain of a backlog.
@@ -45,7 +46,6 @@ pub(crate) struct Observations {
 pub(crate) struct Pacemaker {
     placement: Placement,
     elections: Elections,
-    takeover: Takeover,
     /// No timer has started before this: the term's entry, or the last time without a quorum.
     restarted_at: Duration,
     /// The arrival of the last new, fresh certificate of the current term.
@@ -72,7 +72,6 @@ impl Pacemaker {
         Self {
             placement: Placement::new(context.cluster.clone(), context.node),
             elections: Elections::default(),
-            takeover: Takeover::default(),
             restarted_at: context.now,
             progress_at: None,
             fresh_timestamp_us: 0,
@@ -98,33 +97,6 @@ impl Pacemaker {
 
     pub fn get_deadline(&self) -> Option<Duration> {
         self.elections.get_share_check_deadline()
-    }
-
-    pub fn record_proposer_message(&mut self, context: &Context) {
-        self.takeover.record_proposer_message(context.now);
-    }
-
-    pub fn record_late_poll(&mut self, now: Duration) {
-        self.takeover.record_late_poll(now);
-    }
-
-    /// See [`Takeover::find_own_range`]. A node that has seen no recent certificate may be behind.
-    pub fn find_own_range(&self, context: &Context) -> Option<(Duration, u32)> {
-        (self.takeover.find_own_range(context)).filter(|_| self.is_progressing(context))
-    }
-
-    /// Returns whether this node must enter `range`, which `author` follows in the current term.
-    pub fn handle_claim(&mut self, context: &mut Context, author: NodeIndex, range: u32) -> bool {
-        let is_progressing = self.is_progressing(context);
-        (self.takeover).handle_claim(context, author, range, is_progressing)
-    }
-
-    pub fn record_certified_range(&mut self, range: u32) {
-        self.takeover.record_certified_range(range);
-    }
-
-    pub fn enter_range(&mut self, context: &mut Context, range: u32) {
-        self.takeover.enter_range(context, range);
     }
 
     pub fn get_preferred_term(&self) -> Option<u64> {
@@ -210,7 +182,6 @@ impl Pacemaker {
                 timeout,
             )
         };
-        let heard_at = self.takeover.get_silence_start(context);
         let progress_timeout = self
             .progress_at
             .map_or(FIRST_PROGRESS_TIMEOUT, |_| PROGRESS_TIMEOUT);
@@ -227,9 +198,7 @@ impl Pacemaker {
             && links.get_voting_peers().len() + 1 >= context.cluster.get_quorum()
         {
             Some("the proposer has a slow disk or is catching up")
-        } else if has_expired(Some(heard_at), SILENCE_TIMEOUT)
-            && !self.takeover.was_descheduled(context.now)
-        {
+        } else if has_expired(Some(observations.silent_since), SILENCE_TIMEOUT) {
             Some(SILENCE_COMPLAINT)
         } else if self.progress_at.is_none()
             && !(links.get_reachable() - links.get_restarting_peers() - links.get_blocked_peers())
@@ -313,7 +282,6 @@ impl Pacemaker {
         (self.fresh_timestamp_us, self.backdated_at) = (0, None);
         self.elections.enter_term(term);
         context.term = Some(Term::new(certificate, &context.cluster));
-        self.takeover.enter_term(context);
 
         // Proposals and heartbeats carry the certificate to all other nodes.
         let to =

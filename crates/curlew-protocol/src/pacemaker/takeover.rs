@@ -17,7 +17,7 @@ use crate::tuning::{RETRY_TIMEOUT, TAKEOVER_TIMEOUT};
 const MARGIN: Duration = TAKEOVER_TIMEOUT.checked_div(4).unwrap();
 
 #[derive(Default)]
-pub(super) struct Takeover {
+pub(crate) struct Takeover {
     /// The last new proposal or keep-alive of the proposer, or the entry into its range.
     heard_at: Duration,
     /// This process was descheduled until then, so the proposer's messages may only be waiting.
@@ -32,7 +32,7 @@ pub(super) struct Takeover {
 
 impl Takeover {
     /// Returns the time from which the proposer counts as silent. While the standby waits longer, so do all nodes.
-    pub fn get_silence_start(&self, context: &Context) -> Duration {
+    fn get_silence_start(&self, context: &Context) -> Duration {
         self.heard_at
             + context.scale_timeout(TAKEOVER_TIMEOUT) * u32::from(self.hold.is_active(context.now))
     }
@@ -45,8 +45,12 @@ impl Takeover {
         self.scheduled_at = now;
     }
 
-    pub fn was_descheduled(&self, now: Duration) -> bool {
-        now < self.scheduled_at + MARGIN
+    /// Like [`Self::get_silence_start`], but a node that was descheduled first reads its messages.
+    pub fn get_silent_since(&self, context: &Context) -> Duration {
+        match context.now < self.scheduled_at + MARGIN {
+            true => context.now,
+            false => self.get_silence_start(context),
+        }
     }
 
     pub fn record_certified_range(&mut self, range: u32) {

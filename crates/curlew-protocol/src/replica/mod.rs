@@ -25,7 +25,7 @@ use crate::interface::{Action, Event, Now, PreviousEpoch, ReplicaConfig, StateMa
 use crate::links::Links;
 use crate::mempool::Mempool;
 use crate::outbox::Effect;
-use crate::pacemaker::{Observations, Pacemaker};
+use crate::pacemaker::{Observations, Pacemaker, Takeover};
 use crate::tuning::POLL_INTERVAL;
 use crate::voting_ability::{NonVotingReason, SyncMonitor};
 
@@ -36,6 +36,7 @@ pub struct Replica {
     mempool: Mempool,
     dissemination: Dissemination,
     pacemaker: Pacemaker,
+    takeover: Takeover,
     catch_up: CatchUp,
     next_poll_at: Duration,
     /// Until then, only a certificate that something waits for is verified.
@@ -66,6 +67,7 @@ impl Replica {
         let recent_adoption = state.recent_adoption.take();
         let mut replica = Self {
             pacemaker: Pacemaker::new(&mut context, state.term_certificate.take()),
+            takeover: Takeover::default(),
             links: Links::new(
                 context.cluster.clone(),
                 context.node,
@@ -206,7 +208,7 @@ impl Replica {
         let is_poll_due = now >= self.next_poll_at;
         if now >= self.next_poll_at + POLL_INTERVAL {
             self.mempool.record_late_poll(now);
-            self.pacemaker.record_late_poll(now);
+            self.takeover.record_late_poll(now);
         }
         // First, so that this event's votes and heartbeats follow a change of role.
         if is_poll_due {
@@ -350,6 +352,7 @@ impl Replica {
             self.verify_newest_certificate();
         }
         let observations = Observations {
+            silent_since: self.takeover.get_silent_since(&self.context),
             has_overdue_request: has_overdue_request(self),
             is_forwarding_ignored: self.mempool.is_forwarding_ignored(&self.context),
             is_lagging: self.mempool.is_lagging(&self.context),

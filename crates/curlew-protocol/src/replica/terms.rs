@@ -69,6 +69,7 @@ impl Replica {
         let proposer = certificate.get_proposer(&context.cluster);
         context.outbox.push_action(Action::GrantWindow(proposer));
         self.pacemaker.enter_term(context, certificate);
+        self.takeover.enter_term(context);
         let parent = (proposer == context.node).then(|| context.get_range_start());
         self.dissemination.change_proposer(context, parent);
         self.mempool.enter_term(context, &self.safety);
@@ -82,14 +83,15 @@ impl Replica {
         if term == self.context.get_term() {
             self.handle_range(sender, range);
             if (self.context.get_proposer(), self.context.get_range()) == (Some(sender), range) {
-                self.pacemaker.record_proposer_message(&self.context);
+                self.takeover.record_proposer_message(self.context.now);
             }
         }
     }
 
     /// Handles the authentic claim that `author` follows `range` of the current term.
     pub(super) fn handle_range(&mut self, author: NodeIndex, range: u32) {
-        if (self.pacemaker).handle_claim(&mut self.context, author, range) {
+        let is_progressing = self.pacemaker.is_progressing(&self.context);
+        if (self.takeover).handle_claim(&mut self.context, author, range, is_progressing) {
             self.enter_range(range, false);
         }
     }
@@ -102,17 +104,18 @@ impl Replica {
             self.safety.get_signed_height(),
         ]
         .map(|height| get_range(height) * u32::from((height.epoch, height.term) == term));
-        self.pacemaker.record_certified_range(certified);
+        self.takeover.record_certified_range(certified);
         if certified.max(signed) > self.context.get_range() {
             self.enter_range(certified.max(signed), false);
         }
     }
 
     /// Returns when this node begins a range, and which. It must have built every proposal that it
-    /// knows of, or the voters would nack its own.
+    /// knows of, or the voters would nack its own. Without a recent certificate it may be behind.
     pub(super) fn find_own_range(&self) -> Option<(Duration, u32)> {
-        self.pacemaker.find_own_range(&self.context).filter(|_| {
-            self.find_non_voting_reason().is_none()
+        self.takeover.find_own_range(&self.context).filter(|_| {
+            self.pacemaker.is_progressing(&self.context)
+                && self.find_non_voting_reason().is_none()
                 && !self.is_draining()
                 && self.dissemination.get_newest_height()
                     <= Some(self.safety.get_chain().get_tip_height())
@@ -144,7 +147,7 @@ impl Replica {
             self.truncate_chain(start);
         }
         let (previous, context) = (self.context.get_proposer(), &mut self.context);
-        self.pacemaker.enter_range(context, range);
+        self.takeover.enter_range(context, range);
         let Some(proposer) = context.get_proposer() else {
             return;
         };

@@ -33,7 +33,7 @@ impl Replica {
             sender,
             proposal,
         )? {
-            self.pacemaker.record_proposer_message(&self.context);
+            self.takeover.record_proposer_message(self.context.now);
         }
         if let Some(certificate) = certificate {
             if !self.safety.get_chain().can_build_on(parent) && certificate.header.height >= parent
@@ -96,7 +96,7 @@ impl Replica {
         };
         // Behind a backlog, the proposer's next messages are queued too.
         if signed.header.height > self.context.get_range_start() {
-            self.pacemaker.record_proposer_message(&self.context);
+            self.takeover.record_proposer_message(self.context.now);
         }
         self.prepare_chain(signed.parent, &batches);
         self.safety.extend_chain(&batches, |_| signed.header);
@@ -149,7 +149,7 @@ impl Replica {
         }
         if self.context.now >= self.get_proposer_deadlines()?[1] {
             self.dissemination.send_keep_alive(&mut self.context);
-            self.pacemaker.record_proposer_message(&self.context);
+            self.takeover.record_proposer_message(self.context.now);
         }
         Some(())
     }
@@ -166,7 +166,7 @@ impl Replica {
         let context = &mut self.context;
         let cost = batches.iter().map(Batch::compute_cost).sum();
         let height = self.dissemination.allocate_height(context, cost)?;
-        self.pacemaker.record_proposer_message(context);
+        self.takeover.record_proposer_message(context.now);
         let header = self.safety.extend_chain(&batches, |root| Header {
             cluster_hash: context.cluster.get_hash(),
             height,

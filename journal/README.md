@@ -56,6 +56,9 @@ The [manual](../README.md#manual) describes the present, and the status says wha
 | [1023](1023-a-flood-of-valid-requests.md) | A flood of valid requests | In use |
 | [1220](1220-a-standby-proposer.md) | A standby proposer | In use |
 | [1221](1221-shorter-elections.md) | Shorter elections, and what a heal waits for | In use |
+| [1420](1420-a-measured-delay-bound.md) | A measured delay bound | In use |
+| [1421](1421-a-term-change-repeats-no-join.md) | A term change repeats no join | In use |
+| [1422](1422-faulty-successors-and-a-lost-standby.md) | Faulty successors, and a standby that stays down | In use |
 | [1201](1201-no-window-for-forwards.md) | No window for forwards | In use |
 
 ## Overload and admission

@@ -272,10 +272,16 @@ fn keep_latency_promise_under_selective_proposer_with_faulty_home_region() {
 }
 
 #[test]
-#[should_panic(expected = "P5 is violated")]
 fn keep_latency_promise_under_three_withholding_proposers_in_a_row() {
     let arguments = format!("three-proposers-withhold {LOAD}");
     check_recovery_then_promise(&arguments, 3 + RECOVERY_S);
+}
+
+#[test]
+#[should_panic(expected = "P5 is violated")]
+fn keep_latency_promise_under_two_withholding_successors_at_peak() {
+    let load = "--nodes 16 --rate 4000 --cores 0.5 --gateways --fault-at-s 1";
+    check_recovery_then_promise(&format!("two-successors-withhold {load}"), 3 + RECOVERY_S);
 }
 
 #[test]

@@ -1,0 +1,47 @@
+# Faulty successors, and a standby that stays down
+
+## Faulty successors
+
+A proposer that named nothing kept its term for 3 Δ and two message delays. The tests with two faulty proposers were within 5% of 2 s.
+
+Simulated at 500 requests/s. Windows are the median and the worst of seeds 1 to 4, in ms.
+
+| Scenario | 3 Δ | **2 Δ, chosen** | 1.5 Δ |
+| --- | --- | --- | --- |
+| `two-proposers-withhold`, 10 nodes | 1,896; 2,070 | 1,713; 1,818 | 1,524; 1,730 |
+| `two-proposers-split_batches` | 1,811; 2,038 | 1,734; 1,772 | 1,567; 1,652 |
+| `two-proposers-collude` | 1,886; 2,108 | 1,736; 2,012 | 1,734; 1,922 |
+| `three-proposers-withhold` | 2,328; 2,884 | 2,064; 2,506 | 2,176; 2,392 |
+| `two-successors-withhold`, 16 nodes | 2,361; 4,092 | 2,267; 3,008 | 2,207; 3,426 |
+| `two-successors-split_batches` | 2,691; 2,808 | 1,972; 2,546 | 1,959; 2,464 |
+
+The worst runs of the last three rows drew one more faulty or paused proposer. An honest proposer can need a report interval, a tick and a one-way delay, about 2 Δ at 120 nodes, so 1.5 Δ was not taken.
+Five stressed loads without attackers had as many term changes with 1.5 Δ as with 3 Δ. At Peak the rule matters only against a nearly idle proposer.
+
+**Complaints that stay in force** were not built. They save one message delay, but need a minimum term age of 4 Δ, since one slow honest node and the faulty ones could otherwise end each new term. That is slower than the above.
+
+**What remains** for two `withhold` successors: the first serves three quarters of the operators, so only the 8 Δ for other nodes' lanes end its term, after 0.95 s.
+
+## The loss of a region
+
+`kill-region` on 16 simulated nodes, five seeds: 604 to 636 ms. A silence timeout of 1.2 Δ with a poll at its deadline gave 570 to 616. But silence also moves forwards into the lanes, and a healthy cluster with `--steal-percent 38`
+went from a mean window of 552 to 610 ms. Neither was kept.
+
+## A standby that stays down
+
+After 60 s without a voting standby, nodes ask for the next term of the same region, as placement does. That takes a majority, waits while lanes lag, and has placement's backoff, so a faulty standby gains only a new draw.
+The draw can pick the dead node again, with a probability of 2/15 at 120 nodes. A region with one voter keeps its term.
+
+## Rules that stayed
+
+Six attacks by voters on 40 nodes, and a starved cluster of 32, with three seeds each.
+
+| Without | Result |
+| --- | --- |
+| More aggregators while the quorum needs a region's missing votes | The attacks' windows were the same within 6%, but no attacker delivers just over half of the votes |
+| The hold-down of fallback aggregators | The same windows, but no attacker competes for that role |
+| The distinction of late from lost votes | The starved cluster had 5 term changes instead of 3, and its best window rose from 0.9 to 2.8 s |
+| Certificates for waiting voters while aggregators are unproven | Up to 8% more under attack, and the starved cluster's best window rose to 2.4 s |
+| The longer timeout for a delayed lane, and two other exceptions | `slow-links` had 10 term changes instead of 4 |
+
+The first two are 15 lines against attacks that the simulator lacks, so these runs cannot justify deleting them.

@@ -22,3 +22,10 @@ After an epoch change at Peak on 16 nodes, the standby took over in five of six 
 Now a join counts as hearing the proposer. Together with proposals of half as many requests, no seed had a takeover, and the worst window fell from 1,494 to 1,050 ms. A killed proposer's window stayed at 256 to 266 ms.
 
 A node also stores a late proposal of the former range if it lies below its chain's tip. If that gets a certificate, the node rebuilds it, and needs no catch-up. That was not measured by itself.
+
+## Long events
+
+At full size, the start of a table rewrite still caused a takeover and an election: single events blocked the proposer's thread for longer than the timeouts. A bound on each event would have to cover joins, adoptions and lanes.
+Instead the proposer gives its transport five keep-alives, 60 ms apart, and replaces them with each direct message. Silence then means a stopped process, a cut, or a thread that hangs for over 300 ms.
+
+A rewrite in requests of 999 updates on 16 simulated nodes of 0.5 cores had one takeover in each of three seeds, and windows of 2,492, 2,942 and 2,828 ms. Now it has none, and 1,900, 2,118 and 2,210 ms.

@@ -121,6 +121,7 @@ impl Driver {
                 priority,
                 bytes,
             } => self.mesh.send_message(to, priority, bytes),
+            Action::ScheduleKeepAlives(schedule) => self.mesh.schedule_keep_alives(schedule),
             Action::Persist(record) => {
                 signed_height::publish_record(&self.shared.publisher, &record);
                 self.storage.persist(record);

@@ -114,6 +114,9 @@ pub enum Action {
     AnswerSeal(Box<SealReply>),
     /// The same, but the disk may lack votes, so this reply never counts toward a quorum.
     AnswerSealBeforeFence(Box<SealReply>),
+    /// Send each message to all peers after its delay, even while an event is being handled. This
+    /// replaces the earlier schedule.
+    ScheduleKeepAlives(Vec<(Duration, Bytes)>),
     /// This node expects large messages from the peer: give it the full receive window for a while.
     GrantWindow(NodeIndex),
     /// Close the connection to `peer` and refuse it for `duration`.

@@ -49,6 +49,7 @@ impl Simulator {
                 self.deliver_message(index, from, priority, bytes)?
             }
             Task::SendMessage(to, priority, bytes) => self.send_bytes(index, to, priority, &bytes),
+            Task::SendKeepAlive(number, bytes) => self.send_keep_alive(index, number, bytes)?,
             Task::FinishEvent(output) => {
                 if output.has_left_fence {
                     self.admit_voter(index, output.actions)?;
@@ -278,6 +279,7 @@ impl Simulator {
                     let delay = self.draw_job_delay(MAX_VERIFICATION_DELAY);
                     self.schedule_task(index, delay, Task::Verify(job));
                 }
+                Action::ScheduleKeepAlives(schedule) => self.schedule_keep_alives(index, schedule),
                 Action::GrantWindow(peer) => self.grant_window(index, peer),
                 Action::Disconnect { peer, duration, .. } => self.ban_node(index, peer, duration),
             }

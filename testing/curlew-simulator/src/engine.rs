@@ -92,6 +92,8 @@ pub(super) enum Task {
     ReceiveMessage(NodeIndex, Priority, Bytes),
     DeliverMessage(NodeIndex, Priority, Bytes),
     SendMessage(NodeSet, Priority, Bytes),
+    /// A keep-alive of the schedule with this number.
+    SendKeepAlive(u64, Bytes),
     FinishEvent(EventOutput),
     AcceptConnection(StreamId),
     /// The number of messages, and their requests.

@@ -65,6 +65,7 @@ enum Command {
         class: Class,
         bytes: Bytes,
     },
+    ScheduleKeepAlives(Vec<(Duration, Bytes)>),
     Ban {
         peer: NodeIndex,
         duration: Duration,
@@ -124,6 +125,11 @@ impl Mesh {
     pub fn send_message(&mut self, to: NodeSet, priority: Priority, bytes: Bytes) {
         let class = priority.into();
         self.push_command(Command::Send { to, class, bytes });
+    }
+
+    /// Sends each message to all peers after its delay, unless the next schedule arrives first.
+    pub fn schedule_keep_alives(&mut self, schedule: Vec<(Duration, Bytes)>) {
+        self.push_command(Command::ScheduleKeepAlives(schedule));
     }
 
     /// Closes the connection to `peer`, drops its queued messages and refuses it for `duration`.

@@ -250,6 +250,30 @@ fn keep_link_and_separate_messages_across_epochs() {
 }
 
 #[test]
+fn send_only_latest_schedule_of_keep_alives() {
+    let network = Network::new();
+    let mut nodes = network.connect_nodes();
+    exchange_messages(&mut nodes);
+    for schedule in [&[(100, "replaced")][..], &[(10, "first"), (200, "last")]] {
+        let schedule = (schedule.iter())
+            .map(|&(delay_ms, text)| (Duration::from_millis(delay_ms), Bytes::from(text)));
+        nodes[0].mesh.schedule_keep_alives(schedule.collect());
+    }
+    nodes[0].mesh.flush_commands();
+    let mut received = Vec::new();
+    wait_until(|| {
+        nodes[1].find_event(|event| {
+            if let Event::Message { bytes, .. } = event {
+                received.push(bytes);
+            }
+            false
+        });
+        received.contains(&"first".into()) && received.contains(&"last".into())
+    });
+    assert!(!received.contains(&"replaced".into()));
+}
+
+#[test]
 fn reconnect_once_peer_enters_missed_epoch() {
     let network = Network::new();
     let mut nodes = network.connect_nodes();

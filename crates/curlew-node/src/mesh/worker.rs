@@ -1,13 +1,13 @@
 //! The mesh thread's event loop.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use crossbeam_channel::Receiver;
-use curlew_protocol::Event;
+use curlew_protocol::{Event, Priority};
 use curlew_types::{Cluster, NodeIndex, NodeSet};
 use quinn_proto::{ConnectionHandle, DatagramEvent};
 use quinn_udp::RecvMeta;
@@ -86,6 +86,8 @@ pub(super) struct Worker {
     fast_keep_alive_until: Instant,
     /// The proposer when the links were last polled.
     proposer: Option<NodeIndex>,
+    /// The proposer's scheduled messages to all peers.
+    keep_alives: VecDeque<(Instant, Bytes)>,
     commands: Receiver<Command>,
     inbox: Arc<Inbox>,
     metrics: Arc<Metrics>,
@@ -133,6 +135,7 @@ impl Worker {
             congested_peers: Default::default(),
             fast_keep_alive_until: now,
             proposer: None,
+            keep_alives: VecDeque::new(),
             commands,
             inbox,
             metrics,
@@ -151,7 +154,8 @@ impl Worker {
                 .iter()
                 .flatten()
                 .map(|deadline| deadline.latest)
-                .chain(self.handshakes.get_deadline());
+                .chain(self.handshakes.get_deadline())
+                .chain(self.keep_alives.front().map(|(time, _)| *time));
             let deadline = timers.fold(next_tick_at, Instant::min);
             // Readiness is edge-triggered, so the socket must be drained before the next wait.
             let is_readable = batch.is_full()
@@ -267,6 +271,11 @@ impl Worker {
                         self.send_message(index, class, &bytes, now);
                     }
                 }
+                Ok(Command::ScheduleKeepAlives(schedule)) => {
+                    self.keep_alives = (schedule.into_iter())
+                        .map(|(delay, bytes)| (now + delay, bytes))
+                        .collect()
+                }
                 Ok(Command::Ban { peer, duration }) => self.ban_peer(peer, duration, now),
                 Ok(Command::EnterEpoch(next)) => self.enter_epoch(*next, now),
                 Ok(Command::Stop) | Err(_) => {
@@ -277,10 +286,16 @@ impl Worker {
                 }
             }
         }
+        while let Some((_, bytes)) = self.keep_alives.pop_front_if(|(time, _)| now >= *time) {
+            for index in self.other_nodes.iter() {
+                self.send_message(index, Priority::Control.into(), &bytes, now);
+            }
+        }
         ControlFlow::Continue(())
     }
 
     fn enter_epoch(&mut self, next: NextEpoch, now: Instant) {
+        self.keep_alives.clear();
         let cluster = next.config.get_cluster();
         let mut peers = build_peers(cluster, next.node, now);
         let mut early_messages = Vec::new();

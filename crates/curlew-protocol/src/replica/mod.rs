@@ -39,6 +39,8 @@ pub struct Replica {
     takeover: Takeover,
     catch_up: CatchUp,
     next_poll_at: Duration,
+    /// The deadline of the proposer's next keep-alive when the driver last got a schedule.
+    keep_alive_at: Option<Duration>,
     /// Until then, only a certificate that something waits for is verified.
     next_verification_at: Duration,
     is_checkpoint_requested: bool,
@@ -79,6 +81,7 @@ impl Replica {
             safety: Safety::new(&context.lend_to_safety(), state),
             catch_up: CatchUp::new(context.cluster.clone(), context.node, context.rng.random()),
             next_poll_at: now.monotonic,
+            keep_alive_at: None,
             next_verification_at: Duration::ZERO,
             is_checkpoint_requested: false,
             is_stopping: false,
@@ -422,6 +425,7 @@ impl StateMachine for Replica {
             self.dissemination.has_backlog(),
         );
         self.collect_actions(&mut actions);
+        actions.extend(self.schedule_keep_alives());
         actions
     }
 

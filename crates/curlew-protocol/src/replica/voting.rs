@@ -10,8 +10,9 @@ use crate::VerificationOutput;
 use crate::dissemination::get_vote_recipients;
 use crate::interface::Action;
 use crate::mempool::Batch;
-use crate::message::{Proposal, get_range};
+use crate::message::{Message, Proposal, get_range};
 use crate::misbehavior::Misbehavior;
+use crate::tuning::{KEEP_ALIVE_INTERVAL, LAG_TIMEOUT};
 
 impl Replica {
     pub(super) fn handle_proposal(
@@ -141,6 +142,19 @@ impl Replica {
                     .get_proposer_deadlines(&self.context, self.mempool.get_proposal_state())
             },
         )?
+    }
+
+    /// A long event must not look like a crash, so the driver sends the keep-alives that it would delay.
+    /// They end early enough for the standby to replace a thread that hangs.
+    pub(super) fn schedule_keep_alives(&mut self) -> Option<Action> {
+        let deadline = self.get_proposer_deadlines().map(|[_, deadline]| deadline);
+        (std::mem::replace(&mut self.keep_alive_at, deadline) != deadline).then(|| {
+            let (term, range) = (self.context.get_term(), self.context.get_range());
+            let bytes = Message::KeepAlive { term, range }.encode();
+            let delays = (1..).map(|count| KEEP_ALIVE_INTERVAL * 6 / 5 * count);
+            let delays = delays.take_while(|delay| deadline.is_some() && *delay <= LAG_TIMEOUT);
+            Action::ScheduleKeepAlives(delays.map(|delay| (delay, bytes.clone())).collect())
+        })
     }
 
     pub(super) fn poll_proposer(&mut self) -> Option<()> {

@@ -185,7 +185,7 @@ fn intercept_action(attack: &mut dyn Attack, context: &mut Context, action: Acti
                 attack.send_receipt(context, request_id, view.clone());
             }
         }
-        Action::Disconnect { .. } => {}
+        Action::Disconnect { .. } | Action::ScheduleKeepAlives(_) => {}
         action => context.push_action(action),
     }
 }

@@ -78,6 +78,7 @@ pub(super) struct Queues {
     /// Timer events alternate with queued ones.
     was_timer_last: bool,
     next_status_at: Duration,
+    keep_alive_schedule_count: u64,
     granted_until: BTreeMap<NodeIndex, Duration>,
     congested_peers: [NodeSet; 2],
     send_queues: BTreeMap<ProcessIndex, SendQueue>,
@@ -93,6 +94,7 @@ impl Queues {
             is_protocol_busy: false,
             was_timer_last: false,
             next_status_at: Duration::ZERO,
+            keep_alive_schedule_count: 0,
             granted_until: BTreeMap::new(),
             congested_peers: Default::default(),
             send_queues: BTreeMap::new(),
@@ -272,6 +274,38 @@ impl Simulator {
             queues.is_protocol_busy = false;
         }
         self.wake_protocol_thread(index)
+    }
+
+    /// Where events take no time, the state machine sends every keep-alive itself.
+    pub(super) fn schedule_keep_alives(
+        &mut self,
+        index: ProcessIndex,
+        schedule: Vec<(Duration, Bytes)>,
+    ) {
+        if let Some(queues) = self.get_queues(index) {
+            queues.keep_alive_schedule_count += 1;
+            let number = queues.keep_alive_schedule_count;
+            for (delay, bytes) in schedule {
+                self.schedule_task(index, delay, Task::SendKeepAlive(number, bytes));
+            }
+        }
+    }
+
+    pub(super) fn send_keep_alive(
+        &mut self,
+        index: ProcessIndex,
+        number: u64,
+        bytes: Bytes,
+    ) -> Result<()> {
+        if (self.get_queues(index)).is_none_or(|queues| queues.keep_alive_schedule_count != number)
+        {
+            return Ok(());
+        }
+        let to =
+            self.keys.cluster.get_all_nodes() - NodeSet::from_node(self.get_process(index).node);
+        let cost = costs::compute_transport_cost(bytes.len()) * to.len() as u32;
+        let task = Task::SendMessage(to, Priority::Control, bytes);
+        self.run_after_work(index, Pool::Mesh, cost, task)
     }
 
     pub(super) fn grant_window(&mut self, index: ProcessIndex, peer: NodeIndex) {

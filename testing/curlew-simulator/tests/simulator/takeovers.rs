@@ -78,6 +78,17 @@ fn replace_standby_that_stays_down_if_region_has_another_node() -> Result<()> {
     Ok(())
 }
 
+/// Each full proposal blocks the protocol thread for over 140 ms.
+#[test]
+fn keep_proposer_whose_events_outlast_takeover_timeout() -> Result<()> {
+    let rewrite = "bulk --rewrite-batch-size 999 --rewrite-count 150000 --gateways";
+    let report = simulate_load(&format!(
+        "{rewrite} --nodes 16 --rate 500 --cores 0.5 --fault-at-s 1 --duration-s 4"
+    ))?;
+    assert_eq!((report.takeover_count, report.term_changes.len()), (0, 0));
+    Ok(())
+}
+
 /// The pauses include those that end just as the standby takes over.
 #[test]
 fn move_role_back_and_forth_under_pauses_of_any_length() -> Result<()> {

@@ -238,7 +238,6 @@ fn keep_latency_promise_under_collusion_at_peak() {
 
 /// Each of the operators stays below the rate at which the throttle paces it.
 #[test]
-#[should_panic(expected = "P5 is violated")]
 fn keep_latency_promise_under_collusion_of_100_operators() {
     let load = "--nodes 10 --rate 2000 --cores 1.5 --fault-at-s 1 --duration-s 6";
     for seed in 1..=5 {

@@ -51,13 +51,23 @@ impl Inbox {
                 tokio::task::yield_now().await;
                 continue;
             };
-            if self.is_forwarding.load(Ordering::Relaxed) {
-                state.publisher.forward(adoption.clone());
-            }
             if state.kernel_mirror.get().is_some() {
                 state.kernel_history.lock().push(&adoption);
             }
-            self.adoption.send_replace(Some(adoption));
+            self.adoption.send_modify(|newest| {
+                if self.is_forwarding.load(Ordering::Relaxed) {
+                    state.publisher.forward(adoption.clone());
+                }
+                *newest = Some(adoption);
+            });
+        }
+    }
+
+    /// Starts at the newest view. A gap after the stored one would end the transfers of the relays below.
+    fn start_forwarding(&self, state: &State) {
+        let newest = self.adoption.borrow();
+        if !self.is_forwarding.swap(true, Ordering::Relaxed) {
+            (newest.iter().cloned()).for_each(|adoption| state.publisher.forward(adoption));
         }
     }
 }
@@ -215,7 +225,7 @@ impl Installer {
             );
             tracing::info!(height = %view.get_height(), route_count, age_ms, "table loaded");
         }
-        self.inbox.is_forwarding.store(true, Ordering::Relaxed);
+        self.inbox.start_forwarding(&self.state);
         let cluster = self.history.get_newest();
         let table = SelectedTable::from_view(&view, &cluster, &self.state.reader);
         self.state

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::net::IpAddr;
+use std::sync::mpsc::Sender;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -50,6 +51,28 @@ pub async fn measure_kernel_delay(workload: Workload, duration: Duration) -> Res
     let load_time = start.elapsed();
     println!("load, with the updates since: {load_time:.2?}");
 
+    if !duration.is_zero() {
+        measure_updates(&relay, &server.publisher, &deltas, &workload, duration).await?;
+    }
+    let error = relay.get_kernel_status().last_error;
+    ensure!(error.is_none(), "last_error is {error:?}, expected none");
+
+    let view = relay.get_view().context("the relay has no view")?;
+    relay.stop().await;
+    drop(deltas);
+    let bare_time = time_bare_loop(&Socket::new(libc::NETLINK_ROUTE)?, view.get_table())?;
+    let percent = 100.0 * bare_time.div_duration_f64(load_time);
+    println!("bare netlink loop: {bare_time:.2?}; the load reached {percent:.0}% of its rate");
+    Ok(())
+}
+
+async fn measure_updates(
+    relay: &Relay,
+    publisher: &ViewPublisher,
+    deltas: &Sender<Delta>,
+    workload: &Workload,
+    duration: Duration,
+) -> Result<()> {
     let read_cpu_s = || {
         anyhow::Ok(
             *read_thread_cpu_s()?
@@ -60,14 +83,14 @@ pub async fn measure_kernel_delay(workload: Workload, duration: Duration) -> Res
     let start_cpu_s = read_cpu_s()?;
     println!(
         "view to kernel: {}",
-        measure_delays(&relay, &server.publisher, duration).await
+        measure_delays(relay, publisher, duration).await
     );
     let core_count = (read_cpu_s()? - start_cpu_s) / duration.as_secs_f64();
     println!("kernel thread: {core_count:.2} cores");
 
     // Linux may delete routes of a disabled link silently, so the relay lists all routes again.
     run_ip("link set v1 down")?;
-    let delays = measure_delays(&relay, &server.publisher, Duration::from_secs(20)).await;
+    let delays = measure_delays(relay, publisher, Duration::from_secs(20)).await;
     println!("in the 20 s after a link was disabled: {delays}");
 
     let (start, mut ticks) = (Instant::now(), interval(REWRITE_INTERVAL));
@@ -105,17 +128,8 @@ pub async fn measure_kernel_delay(workload: Workload, duration: Duration) -> Res
     println!(
         "one route behind a rewrite: in the view after {view_delay:.2?}, in the kernel after {delay:.2?}, with {pending_count} prefixes still pending"
     );
-    wait_until_idle(&relay).await;
+    wait_until_idle(relay).await;
     println!("the whole rewrite: {:.2?}", start.elapsed());
-    let error = relay.get_kernel_status().last_error;
-    ensure!(error.is_none(), "last_error is {error:?}, expected none");
-
-    let view = relay.get_view().context("the relay has no view")?;
-    relay.stop().await;
-    drop(deltas);
-    let bare_time = time_bare_loop(&socket, view.get_table())?;
-    let percent = 100.0 * bare_time.div_duration_f64(load_time);
-    println!("bare netlink loop: {bare_time:.2?}; the load reached {percent:.0}% of its rate");
     Ok(())
 }
 

@@ -91,6 +91,7 @@ enum Command {
     },
     /// Time from a view to the kernel: at a steady load, during an audit, and behind a rewrite. Run it like `kernel`
     KernelDelay {
+        /// With 0, only the first load is timed
         #[arg(long, default_value_t = 70)]
         duration_s: u64,
     },

@@ -59,6 +59,7 @@ pub async fn run_relays(
         let relay = Relay::start(config).await?;
         relay.watch_views().wait_for(Option::is_some).await?;
         wait_until_idle(&relay).await;
+        println!("level {level} has loaded the table");
         relays.push(relay);
     }
     sleep(Duration::from_secs(2)).await;

@@ -29,3 +29,21 @@ A report's call ends after 10 s, since the server limits a call's duration and c
 Relays do not run on the nodes' machines, so their processor time was an error of the measurement. `observe` now gives its subscribers the idle scheduling class. They verify what they did before, and on a full host they fall behind, which the report shows.
 
 They also checked too little. After a gap in the deltas they skipped the table transfer, and counted as current at once. They now download the snapshot. One thread would need over 12 s for 334 of them, so a process has two. Four cost 13 to 21% more for deltas.
+
+## At full size
+
+120 nodes with 40,080 subscribers, on hosts with a median steal of 2%, in single runs. Other changes to the lanes were in the same build.
+
+**Peak** had a p99 of 361 and 363 ms, against 365 without subscribers in entry 1165. Subscribers got a view after 9 ms, and 46 to 55 ms at p99. With a tick of 19 ms, `readers` took 0.39 to 0.46 cores.
+
+**Under Bulk they fell behind,** all of them within 8 s, and only 8,676 were current 10 s after the rewrite. None lost its subscription or needed a transfer. The hosts' processors bound it:
+
+| Per node | |
+| --- | --- |
+| The rewrite, for 334 subscribers | About 4 GB, beside 70 MB/s of Peak |
+| Delivered during it; afterwards | 55 to 130 MB/s; at most 243 MB/s |
+| The subscribers' cores during it; afterwards | 0.3 to 0.5; 0.6, which is 2.4 ns per byte |
+| Idle time of the median host | 18% |
+
+So a host needs about 30 s of processor time to receive the rewrite, and nearly as much to send it, beside three nodes that commit it. With relays on their own machines, a node needs 3.2 Gbit/s to keep them current.
+On one shared machine, 334 subscribers of one node were all current again 1 to 2 s after a rewrite. A follower without a table no longer assembles deltas, which are megabytes when merged. That cut its copies from 23 to 16% of its time there, but its total by only 2%.

@@ -209,7 +209,7 @@ impl<R: Replica> Driver<R> {
             replacement = monitor.find_replacement() => return Ok(replacement),
         };
         tracing::debug!(%upstream, "subscribed");
-        subscription.shown_height = candidate.height;
+        (subscription.shown_height, subscription.keeps_deltas) = (candidate.height, R::HAS_TABLE);
         self.context.status.send_modify(|status| {
             status.upstream = Some(upstream.clone());
             status.subscription_count += 1;

@@ -24,6 +24,7 @@ const MAX_DECODED_BATCH_BYTES: usize = 2 * MAX_DECODED_DELTA_BYTES;
 /// The state that a follower keeps across upstreams.
 pub(super) trait Replica: Send + 'static {
     type Output: Send + 'static;
+    const HAS_TABLE: bool;
 
     fn get_height(&self) -> Option<Height>;
 
@@ -60,6 +61,7 @@ pub(super) struct CertificateReplica {
 
 impl Replica for CertificateReplica {
     type Output = Certificate;
+    const HAS_TABLE: bool = false;
 
     fn skips_transfers(&self) -> bool {
         !self.downloads_snapshots
@@ -113,6 +115,7 @@ impl TableReplica {
 
 impl Replica for TableReplica {
     type Output = Adoption;
+    const HAS_TABLE: bool = true;
 
     fn get_height(&self) -> Option<Height> {
         self.view.as_ref().map(View::get_height)

@@ -38,7 +38,10 @@ pub struct Subscription {
     height: Option<Height>,
     /// A height that the server has shown. A transfer, which may start below it, ends at or above it.
     pub(super) shown_height: Height,
+    /// Otherwise each update's `delta` is empty.
+    pub(super) keeps_deltas: bool,
     partial_delta: Vec<u8>,
+    delta_length: usize,
     byte_count: usize,
 }
 
@@ -62,7 +65,9 @@ impl Subscription {
             messages,
             height,
             shown_height: Height::default(),
+            keeps_deltas: true,
             partial_delta: Vec::new(),
+            delta_length: 0,
             byte_count: 0,
         })
     }
@@ -99,11 +104,12 @@ impl Subscription {
         } = message;
         if delta_offset == 0 {
             self.partial_delta.clear();
+            self.delta_length = 0;
         }
-        if delta_offset != self.partial_delta.len() as u64 {
+        if delta_offset != self.delta_length as u64 {
             return Err(format!(
                 "delta_offset is {delta_offset}, expected 0 or {}",
-                self.partial_delta.len()
+                self.delta_length
             ));
         }
         if certificate.is_empty() && delta_part.is_empty() {
@@ -115,10 +121,14 @@ impl Subscription {
                 "an update has more than {MAX_UNVERIFIED_BYTES} bytes"
             ));
         }
-        self.partial_delta.extend_from_slice(&delta_part);
+        self.delta_length += delta_part.len();
+        if self.keeps_deltas {
+            self.partial_delta.extend_from_slice(&delta_part);
+        }
         if certificate.is_empty() {
             return Ok(None);
         }
+        self.delta_length = 0;
         let certificate: WireCertificate = borsh::from_slice(&certificate)
             .map_err(|error| format!("certificate is malformed: {error}"))?;
         let height = certificate.header.height;

@@ -170,10 +170,6 @@ impl Mempool {
     /// Records that this node lacks processor time, so that it cannot judge the proposer closely.
     pub fn record_late_poll(&mut self, now: Duration) {
         self.writer.record_delay(now);
-        // A flood that causes the lack must not also delay the lanes' timers.
-        if !self.throttle.has_busy_source(now) {
-            self.forwarder.record_late_poll(now);
-        }
     }
 
     /// `unavailable_reason` says why this node cannot get any request decided.
@@ -265,7 +261,7 @@ impl Mempool {
         let tracker = &mut self.ingress.tracker;
         if !own_batches.is_empty() {
             tracker.record_proposal(&own_batches, height);
-            self.forwarder.record_own_batches(tracker, now);
+            self.forwarder.record_own_batches(tracker);
         }
         tracker.record_proposal(&lane_batches, height);
         self.forwarder.record_lane_batches(tracker, now);

@@ -164,11 +164,26 @@ fn build_view_table(views: &[ViewTrace]) -> PhaseTable {
     }
 }
 
-fn build_host_table(hosts: &[HostObservation]) -> PhaseTable {
+/// The last column is the machine of the node that proposed most often, on which every request depends.
+fn build_host_table(hosts: &[HostObservation], views: &[ViewTrace]) -> PhaseTable {
+    let count_proposals = |host: &&HostObservation| {
+        let proposers =
+            (views.iter()).flat_map(|view| view.milestones[&Milestone::Proposed].keys());
+        proposers
+            .filter(|node| host.nodes.contains_key(node))
+            .count()
+    };
+    let proposer_host = hosts.iter().max_by_key(count_proposals);
     let build_row = |label: String, get_value: &dyn Fn(&HostObservation) -> f64| {
         let values =
             [0.5, 0.9, 1.0].map(|fraction| get_quantile(hosts.iter().map(get_value), fraction));
-        (label, values.into())
+        (
+            label,
+            values
+                .into_iter()
+                .chain(proposer_host.map(get_value))
+                .collect(),
+        )
     };
     let mut rows = Vec::new();
     if !hosts.is_empty() {
@@ -194,7 +209,7 @@ fn build_host_table(hosts: &[HostObservation]) -> PhaseTable {
     }
     PhaseTable {
         title: format!("{} machines with nodes", hosts.len()),
-        columns: vec!["Median", "90%", "Highest"],
+        columns: vec!["Median", "90%", "Highest", "The proposer's"],
         rows,
     }
 }
@@ -265,7 +280,7 @@ pub fn build_phase_tables(
     let mut tables = vec![
         build_request_table(&traces.requests, &round_trips),
         build_view_table(&traces.views),
-        build_host_table(hosts),
+        build_host_table(hosts, &traces.views),
         build_last_node_table(&traces, hosts, &round_trips),
     ];
     tables.retain(|table| !table.rows.is_empty());

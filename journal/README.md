@@ -186,6 +186,7 @@ The [manual](../README.md#manual) describes the present, and the status says wha
 | [1042](1042-a-command-overlaps-its-clock-comparison.md) | A command overlaps its clock comparison with its write | In use |
 | [1043](1043-the-clients-processor-time.md) | The client's processor time | Measurement |
 | [1240](1240-clients-left-a-busy-region.md) | Clients left their region whenever the whole cluster was late | In use |
+| [1460](1460-copies-in-a-stall.md) | Clients amplified a stall | In use |
 | [1244](1244-a-fixed-end-of-the-backlog.md) | A fixed end of the backlog | In use |
 | [1242](1242-the-python-client-on-an-idle-host.md) | The Python client on an idle host | In use |
 | [1241](1241-a-faster-signer.md) | A faster signer, and what a request still costs its client | In use |

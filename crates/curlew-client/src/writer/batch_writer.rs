@@ -70,10 +70,7 @@ impl BatchWriter {
     /// A call fails after `timeout` without a receipt, plus Δ per 1,000 updates in flight. A bulk
     /// request's timeout starts again whenever another one gets its result.
     pub fn start(writer: Writer, timeout: Duration) -> Self {
-        let rate_limit = (writer.get_client().get_cluster())
-            .get_operator(writer.get_key().get_operator_id())
-            .map_or(0, |operator| operator.max_updates_per_second as usize);
-        let window = BatchWindow::new(timeout, rate_limit);
+        let window = BatchWindow::new(timeout, writer.get_rate_limit());
         let submitter = Arc::new(Submitter { writer, window });
         let (sender, calls) = mpsc::unbounded_channel();
         tokio::spawn(Arc::clone(&submitter).gather_calls(calls));

@@ -128,6 +128,15 @@ impl Writer {
         (self.client.read_origin_entries(self.origin_id, prefixes)).await
     }
 
+    /// Returns the operator's `max_updates_per_second`, or 0 if it is unknown.
+    fn get_rate_limit(&self) -> usize {
+        (self
+            .client
+            .get_cluster()
+            .get_operator(self.key.get_operator_id()))
+        .map_or(0, |operator| operator.max_updates_per_second as usize)
+    }
+
     fn check_key(&self) -> Result<()> {
         let operator_id = self.key.get_operator_id();
         let operator = self.client.get_cluster().get_operator(operator_id);

@@ -17,10 +17,11 @@ use crate::{Error, Result};
 const MAX_BATCH_SIZE: usize = 2_000;
 /// A request uses at most one tenth of the operator's updates per second, so it fits the rate limit.
 const MIN_BATCHES_PER_SECOND: usize = 10;
-/// Requests in flight: at least while receipts arrive, at the start, and at most.
+/// Requests in flight: at least while receipts arrive, and at most.
 const MIN_WINDOW_SIZE: usize = 2;
-const INITIAL_WINDOW_SIZE: usize = 8;
 const MAX_WINDOW_SIZE: usize = 128;
+/// The bounds of the first window, which holds a second of the operator's rate limit.
+const INITIAL_WINDOW_SIZES: [usize; 2] = [8, 32];
 /// The window shrinks while receipts take longer, since other operators wait in the same queues.
 const TARGET_LATENCY: Duration = Duration::from_millis(600);
 /// Pause after a refusal. It doubles with each consecutive refusal, up to `MAX_BACKOFF`.
@@ -39,7 +40,7 @@ struct Window {
 impl Window {
     fn handle_receipt(&mut self, latency: Duration) {
         let size = if latency < TARGET_LATENCY {
-            self.size + 1
+            self.size + 2
         } else {
             self.size - 1
         };
@@ -81,10 +82,12 @@ pub struct Pipeline<T> {
 
 impl<T: Send + 'static> Pipeline<T> {
     pub fn new(writer: Writer) -> Self {
+        let [min_size, max_size] = INITIAL_WINDOW_SIZES;
+        let size = (writer.get_rate_limit() / MAX_BATCH_SIZE).clamp(min_size, max_size);
         Self {
             writer: Arc::new(writer),
             window: Window {
-                size: INITIAL_WINDOW_SIZE,
+                size,
                 backoff: Backoff::new(MIN_BACKOFF, MAX_BACKOFF),
                 paused_until: Instant::now(),
             },
@@ -102,10 +105,7 @@ impl<T: Send + 'static> Pipeline<T> {
     }
 
     pub fn get_max_batch_size(&self) -> usize {
-        let rate_limit = (self.writer.get_client().get_cluster())
-            .get_operator(self.writer.get_key().get_operator_id())
-            .map_or(0, |operator| operator.max_updates_per_second as usize);
-        (rate_limit / MIN_BATCHES_PER_SECOND).clamp(1, MAX_BATCH_SIZE)
+        (self.writer.get_rate_limit() / MIN_BATCHES_PER_SECOND).clamp(1, MAX_BATCH_SIZE)
     }
 
     pub fn has_capacity(&self) -> bool {
@@ -274,6 +274,6 @@ mod tests {
         }
         assert_eq!((window.size, window.backoff.get_delay()), (1, MAX_BACKOFF));
         window.handle_receipt(TARGET_LATENCY / 2);
-        assert_eq!((window.size, window.backoff.get_delay()), (2, MIN_BACKOFF));
+        assert_eq!((window.size, window.backoff.get_delay()), (3, MIN_BACKOFF));
     }
 }

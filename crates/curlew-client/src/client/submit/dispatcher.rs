@@ -687,8 +687,9 @@ impl Dispatcher {
             // A stream's first credit arrives sooner than a worse stream could commit.
             let is_starting = |index: usize| self.set.is_starting(index, now) && is_new;
             let selector = &self.set.selector;
-            let best =
-                selector.find_best(|index| self.may_send(index, tag, now) || is_starting(index));
+            let best = (self.set).find_best(cost, |index| {
+                self.may_send(index, tag, now) || is_starting(index)
+            });
             let Some(best) = best.filter(|&index| self.may_send(index, tag, now)) else {
                 let untried = selector.find_best(|index| !self.has_tried(index, tag));
                 if untried.is_some() {

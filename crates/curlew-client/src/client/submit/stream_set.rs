@@ -21,6 +21,11 @@ use crate::Connector;
 use crate::client::placement::{MAX_CONNECTION_COUNT, estimate_round_trip, take_next_node};
 use crate::failure::{FailureKind, FailureTally, NodeFailure};
 
+/// A request of this cost takes a lane, so a more distant node adds little to its latency.
+const MIN_STRIPED_COST: usize = 1000;
+/// A stream takes about this many more unanswered bytes of large requests than the others.
+const STRIPE_BYTES: usize = 1 << 20;
+
 /// Stays the same when the stream moves to another node.
 pub type StreamIndex = usize;
 
@@ -175,6 +180,21 @@ impl StreamSet {
 
     pub fn is_holding(&self, tag: Tag) -> bool {
         (self.streams.iter()).any(|stream| stream.state.attempts.contains_key(&tag))
+    }
+
+    /// Returns the best eligible stream for a request of `cost`. One node's lane and links carry only
+    /// a few MiB at a time, so large requests fill the streams in turn.
+    pub fn find_best(
+        &self,
+        cost: usize,
+        is_eligible: impl Fn(StreamIndex) -> bool,
+    ) -> Option<StreamIndex> {
+        if cost < MIN_STRIPED_COST {
+            return self.selector.find_best(is_eligible);
+        }
+        let streams = self.selector.rank_peers().into_iter();
+        (streams.filter(|&index| !self.selector.is_failing(index) && is_eligible(index)))
+            .min_by_key(|&index| self.streams[index].state.byte_count / STRIPE_BYTES)
     }
 
     /// Returns one bit for each stream whose node has responded recently.

@@ -43,6 +43,8 @@ pub struct StreamState {
     send_order: VecDeque<(Instant, Tag)>,
     /// The start of the oldest attempt's timers.
     pub oldest_start: Option<Instant>,
+    /// The size of the attempts' requests.
+    pub byte_count: usize,
     operators: HashMap<Author, Operator>,
     /// A request from the first time has committed on another stream. So this node must answer all
     /// attempts up to that one by the second time.
@@ -93,6 +95,7 @@ impl StreamState {
     pub fn insert_attempt(&mut self, tag: Tag, attempt: Attempt) {
         let request = &attempt.request;
         self.operators.entry(request.get_author()).or_default().cost += request.get_cost();
+        self.byte_count += request.get_bytes().len();
         self.send_order.push_back((attempt.sent_at, tag));
         self.oldest_start.get_or_insert(attempt.started_at);
         self.attempts.insert(tag, attempt);
@@ -101,6 +104,7 @@ impl StreamState {
     pub fn remove_attempt(&mut self, tag: Tag) -> Option<Attempt> {
         let attempt = self.attempts.remove(&tag)?;
         self.operators.get_mut(&attempt.request.get_author())?.cost -= attempt.request.get_cost();
+        self.byte_count -= attempt.request.get_bytes().len();
         let is_answered = |(sent_at, tag): &mut (Instant, Tag)| {
             (self.attempts.get(tag)).is_none_or(|attempt| attempt.sent_at != *sent_at)
         };

@@ -1050,9 +1050,7 @@ fn prefer_fastest_node_of_region() {
     }
 }
 
-/// Returns the transmissions of four requests of 2,000 updates, and when they fail, if no node
-/// answers and bytes move until `progress_ms`.
-fn simulate_upload(progress_ms: u64) -> (usize, Vec<u64>) {
+fn sign_large_request() -> WireRequest {
     let generated = generate_cluster(&Spec::new(4), &mut rand::rng()).unwrap();
     let build_update = |index: u32| Update {
         prefix: format!("10.{}.{}.0/24", index / 256, index % 256)
@@ -1062,7 +1060,34 @@ fn simulate_upload(progress_ms: u64) -> (usize, Vec<u64>) {
         route: None,
     };
     let updates = Vec::from_iter((0..2000).map(build_update));
-    let request = sign_request(&generated.cluster, &generated.operator_keys[0], &updates).unwrap();
+    sign_request(&generated.cluster, &generated.operator_keys[0], &updates).unwrap()
+}
+
+#[test]
+fn spread_only_large_requests_over_streams_by_mebibyte() {
+    let ((connector, small_request), now) = (&CLUSTERS[0], Instant::now());
+    let large_request = sign_large_request();
+    let stripe_length = (1_usize << 20).div_ceil(large_request.get_bytes().len());
+    let mut dispatcher = Dispatcher::new(connector.clone(), &mut StdRng::seed_from_u64(0), now);
+    let requests = std::iter::repeat_n(&large_request, 2 * stripe_length + 1);
+    let mut counts = [0; 3];
+    for (tag, request) in (0..).zip(requests.chain([small_request])) {
+        dispatcher.submit_request(tag, request.clone(), now + SUBMIT_TIMEOUT, now);
+        for command in dispatcher.poll_commands(now) {
+            match command {
+                Command::Open(index, _) => dispatcher.handle_credit(index, 792_000, false, now),
+                Command::Send(index, ..) => counts[index] += 1,
+                _ => panic!("no request has failed"),
+            }
+        }
+    }
+    assert_eq!(counts, [stripe_length + 1, stripe_length, 1]);
+}
+
+/// Returns the transmissions of four requests of 2,000 updates, and when they fail, if no node
+/// answers and bytes move until `progress_ms`.
+fn simulate_upload(progress_ms: u64) -> (usize, Vec<u64>) {
+    let request = sign_large_request();
     let (start, mut sent_count, mut failed_ms) = (Instant::now(), 0, Vec::new());
     let mut dispatcher =
         Dispatcher::new(CLUSTERS[0].0.clone(), &mut StdRng::seed_from_u64(0), start);

@@ -37,6 +37,7 @@ The keep-alives end at 600 ms, because each probed stream would otherwise get fi
 | A hedge that finds fewer streams than it needs restarts the timer | 1,801 ms |
 | After `overloaded`, other regions pause for up to 2 s instead of 0.5 | No change in six runs |
 | With that, a window that grows by a quarter, and no move after a late receipt | Up to two thirds fewer moves, but no more receipts, and one of six runs collapsed that otherwise did not |
+| After an outage, a backlog goes first, or yields only to the last 1.6 s, or gets a late receipt's whole cost | The last two took the window after a restart of 16 nodes from 2.3-2.5 s to 2.0-2.4, but made that after a heal up to 0.24 s worse. The first made both worse. Three seeds each. |
 
 ## What is left
 

@@ -187,6 +187,7 @@ The [manual](../README.md#manual) describes the present, and the status says wha
 | [1043](1043-the-clients-processor-time.md) | The client's processor time | Measurement |
 | [1240](1240-clients-left-a-busy-region.md) | Clients left their region whenever the whole cluster was late | In use |
 | [1460](1460-copies-in-a-stall.md) | Clients amplified a stall | In use |
+| [1462](1462-the-harness-at-peak.md) | What the harness's 6.4 cores do | Measurement |
 | [1244](1244-a-fixed-end-of-the-backlog.md) | A fixed end of the backlog | In use |
 | [1242](1242-the-python-client-on-an-idle-host.md) | The Python client on an idle host | In use |
 | [1241](1241-a-faster-signer.md) | A faster signer, and what a request still costs its client | In use |
@@ -212,6 +213,7 @@ The [manual](../README.md#manual) describes the present, and the status says wha
 | [385](385-archive-and-revert.md) | The archive, and what a revert restores | In use |
 | [433](433-commands-that-destroyed-routes.md) | Commands that took missing data for absent routes | In use |
 | [1162](1162-large-imports-and-streams.md) | Large imports and streams | In use |
+| [1461](1461-an-import-used-one-lane.md) | An import used one lane | In use |
 | [1243](1243-the-phases-of-large-writes.md) | The phases of large writes, of a BGP import and of `route add` | In use |
 
 ## Relays and subscriptions

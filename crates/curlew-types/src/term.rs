@@ -2,6 +2,7 @@
 //!
 //! A term certificate is a threshold signature: every quorum of votes gives the same bytes, and
 //! fewer votes reveal nothing about them. Its hash therefore selects an unpredictable proposer.
+//! Only a planned term, which is elected before its epoch begins, names its proposer by its number.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -12,30 +13,57 @@ use crate::{
 };
 
 fn build_message(cluster: &Cluster, term: u64) -> Vec<u8> {
-    encode_borsh(&(cluster.term_hash, term))
+    encode_borsh(&(cluster.get_hash(), term))
 }
 
-/// Returns an epoch's first term. It has the candidates of `previous_term`, the last one of the epoch
-/// before or 0, which spares a second change by placement.
+/// Returns the lowest term of `file` with the candidates of `previous_term`, the last one of the epoch
+/// before or 0. That spares a second change by placement.
 pub fn find_first_term(file: &ClusterFile, previous_term: u64) -> u64 {
     previous_term.saturating_sub(1) % (2 * file.regions.len() as u64) + 1
 }
 
-/// Signs the share of a vote for `term` in the epoch of `plan`, if its format permits that yet.
+/// Returns the planned term that follows `term` of `cluster`. Its proposer is the first of `proposers`
+/// that keeps its key in `plan`.
+pub fn find_planned_term(
+    cluster: &Cluster,
+    plan: &ClusterFile,
+    term: u64,
+    proposers: [Option<NodeIndex>; 2],
+) -> Option<u64> {
+    let index = proposers.into_iter().flatten().find_map(|node| {
+        let identity_key = cluster.get_node(node).identity_key;
+        (plan.nodes.iter()).position(|member| member.identity_key == identity_key)
+    })?;
+    Some(find_first_term(plan, term) + (2 * plan.regions.len() * (index + 1)) as u64)
+}
+
+/// Returns the proposer that [`find_planned_term`] has encoded in `term`.
+fn decode_planned_proposer(cluster: &Cluster, term: u64) -> Option<NodeIndex> {
+    let index = (term.checked_sub(1)? / Candidates::get_period(cluster)).checked_sub(1)?;
+    (index < cluster.get_node_count() as u64).then_some(index as NodeIndex)
+}
+
+/// Signs the vote of `plan`'s member `node` for the planned `term`.
 pub fn sign_planned_term(
     plan: &ClusterFile,
     term: u64,
+    node: NodeIndex,
     signer: &dyn Signer,
-) -> Option<BlsSignature> {
-    let message = encode_borsh(&(plan.compute_hash(), term));
-    plan.has_planned_term().then(|| signer.sign_term(&message))
+) -> TermVote {
+    let share = signer.sign_term(&encode_borsh(&(plan.compute_hash(), term)));
+    TermVote { term, node, share }
+}
+
+/// Returns the term that most of `votes` have.
+pub fn find_common_term(votes: &[TermVote]) -> Option<u64> {
+    let count_votes = |term: &u64| votes.iter().filter(|vote| vote.term == *term).count();
+    votes.iter().map(|vote| vote.term).max_by_key(count_votes)
 }
 
 /// Returns the term for which a quorum of `votes` is valid. They are of distinct nodes of `plan`.
 pub fn combine_planned_term(plan: &ClusterFile, votes: &[TermVote]) -> Option<WireTermCertificate> {
     let (verifier, hash) = (ClusterVerifier::new(plan).ok()?, plan.compute_hash());
-    let count_votes = |term: &u64| votes.iter().filter(|vote| vote.term == *term).count();
-    let term = votes.iter().map(|vote| vote.term).max_by_key(count_votes)?;
+    let term = find_common_term(votes)?;
     let (message, quorum) = (
         encode_borsh(&(hash, term)),
         compute_quorum(plan.nodes.len()),
@@ -120,7 +148,12 @@ pub struct WireTermCertificate {
 
 /// Proof that a quorum voted for a term. It encodes like [`WireTermCertificate`] and has no decoder.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
-pub struct TermCertificate(WireTermCertificate);
+pub struct TermCertificate(
+    WireTermCertificate,
+    /// The proposer of a planned term.
+    #[borsh(skip)]
+    Option<NodeIndex>,
+);
 
 impl TermCertificate {
     pub fn get_term(&self) -> u64 {
@@ -131,10 +164,10 @@ impl TermCertificate {
         self.0.clone()
     }
 
-    /// The signature's hash selects one of the term's candidates.
+    /// Unless the term is planned, the signature's hash selects one of its candidates.
     pub fn get_proposer(&self, cluster: &Cluster) -> NodeIndex {
         let nodes = Candidates::from_term(cluster, self.0.term).get_nodes(cluster);
-        self.draw_node(nodes, 0).expect("no region is empty")
+        (self.1.or_else(|| self.draw_node(nodes, 0))).expect("no region is empty")
     }
 
     /// It also selects the proposer's backup among the other nodes of that region, if there are any.
@@ -156,13 +189,17 @@ pub fn verify_term_certificate(
     wire: WireTermCertificate,
     cluster: &Cluster,
 ) -> Result<TermCertificate> {
-    if !cluster
-        .get_verifier()
-        .verify_term_signature(&build_message(cluster, wire.term), &wire.signature)
-    {
-        return Err(Error::InvalidSignature("term certificate"));
+    let is_signed = |hash: &Hash| {
+        let message = encode_borsh(&(hash, wire.term));
+        (cluster.get_verifier()).verify_term_signature(&message, &wire.signature)
+    };
+    if is_signed(&cluster.get_hash()) {
+        return Ok(TermCertificate(wire, None));
     }
-    Ok(TermCertificate(wire))
+    let proposer = decode_planned_proposer(cluster, wire.term)
+        .filter(|_| cluster.plan_hash.as_ref().is_some_and(is_signed))
+        .ok_or(Error::InvalidSignature("term certificate"))?;
+    Ok(TermCertificate(wire, Some(proposer)))
 }
 
 /// Combines the first quorum of `votes`, which are unverified, for one term and from distinct nodes.

@@ -14,8 +14,8 @@ use curlew_node::storage::{Disk, Storage};
 use curlew_protocol::Event;
 use curlew_table::{Delta, Table};
 use curlew_types::{
-    BootNonce, ClusterFile, Decided, NodeIndex, NodeSet, TermCertificate, TermVote,
-    combine_term_votes, find_first_term,
+    BootNonce, ClusterFile, Decided, NodeIndex, NodeSet, WireTermCertificate, find_common_term,
+    find_planned_term, sign_planned_term,
 };
 use rand::RngExt;
 use rand::seq::SliceRandom;
@@ -39,8 +39,8 @@ pub struct EpochChange {
     pub collects_tombstones: bool,
     /// The collection spares the tombstones and requests of the ending epoch.
     pub is_lagging: bool,
-    /// Raises the format to the newest, in which the first term is elected before the seal.
-    pub raises_format: bool,
+    /// The members return their votes for the planned term with the plan.
+    pub plans_term: bool,
     /// A new rate limit for all operators.
     pub max_updates_per_second: Option<u32>,
 }
@@ -62,10 +62,8 @@ impl Simulator {
             previous_hash: Some(cluster.get_hash()),
             ..cluster.get_file().to_plan()
         };
-        if change.raises_format || change.collects_tombstones && change.is_lagging {
-            file.format_version = curlew_types::CLUSTER_FORMAT_VERSION;
-        }
         if change.collects_tombstones && change.is_lagging {
+            file.format_version = curlew_types::CLUSTER_FORMAT_VERSION;
             (file.minimum_request_epoch, file.lagging_collection_epoch) =
                 (file.epoch - 1, file.epoch);
         } else if change.collects_tombstones {
@@ -91,12 +89,15 @@ impl Simulator {
         };
         let cluster = self.keys.cluster.clone();
         let closing = Closing::new(Preparation {
+            planned_term: change
+                .plans_term
+                .then(|| self.elect_planned_term(&plan, change))
+                .flatten(),
             members: cluster.get_all_nodes().iter().map(build_member).collect(),
             cluster,
             plan,
             base_table,
             collection: None,
-            planned_term: None,
         });
         ChangeRun {
             change,
@@ -190,6 +191,9 @@ impl Simulator {
         let (change, cluster) = (run.change, self.keys.cluster.clone());
         self.print_trace(|| format!("{change:?}"));
         self.increment_count("epoch_changes");
+        if run.closing.get_planned_term().is_some() {
+            self.increment_count("planned_terms");
+        }
         let file = (run.closing.build_file()).context("no quorum holds the starting table")?;
         let sealed_table = &run
             .closing
@@ -210,6 +214,7 @@ impl Simulator {
                 .filter(|_| !change.replaced_nodes.contains(index));
             self.get_process(index).previous_epoch =
                 status.as_ref().map(Into::into).unwrap_or_default();
+            self.get_process(index).planned_term = run.closing.get_planned_term().cloned();
             self.kill_process(index);
             if change.replaced_nodes.contains(index) && !change.has_loaded_standbys {
                 let disk = SimulatedDisk::new(self.rng.random());
@@ -226,7 +231,6 @@ impl Simulator {
             self.store_start(index, start)?;
         }
         self.keys = self.keys.sign_successor(file)?;
-        self.distribute_planned_term(change);
         self.oracle.begin_epoch(&self.keys.cluster, &starting_table);
         self.seal_replies.clear();
         let holders = (run.closing.get_holders() & self.get_honest_nodes()) - change.damaged_nodes;
@@ -234,24 +238,37 @@ impl Simulator {
             .try_for_each(|node| self.check_holder(node))
     }
 
-    /// Combines the votes of the honest members that stay, as if they had come with the plan.
-    fn distribute_planned_term(&mut self, change: EpochChange) {
-        let (cluster, nodes) = (&self.keys.cluster, self.get_honest_nodes());
-        let sign_vote = |node: NodeIndex| {
-            let previous_term = self.processes[usize::from(node)].previous_epoch.term;
-            let term = find_first_term(cluster.get_file(), previous_term);
-            TermVote::sign(cluster, term, node, &*self.keys.get_signer(node))
+    /// Combines the votes of the honest members. A standby has its predecessor's keys here.
+    fn elect_planned_term(
+        &self,
+        plan: &ClusterFile,
+        change: EpochChange,
+    ) -> Option<WireTermCertificate> {
+        let (cluster, honest_nodes) = (&self.keys.cluster, self.get_honest_nodes());
+        let sign_vote =
+            |term, node| sign_planned_term(plan, term, node, &*self.keys.get_signer(node));
+        let choose_vote = |node| {
+            let status = self.get_status(node)?;
+            let proposers = [status.proposer, status.standby]
+                .map(|node| node.filter(|node| !change.replaced_nodes.contains(*node)));
+            Some(sign_vote(
+                find_planned_term(cluster, plan, status.term, proposers)?,
+                node,
+            ))
         };
-        let votes = Vec::from_iter((nodes - change.replaced_nodes).iter().map(sign_vote));
-        let certificate = (cluster.get_file().has_planned_term())
-            .then(|| combine_term_votes(&votes, cluster))
-            .flatten();
-        if certificate.is_some() {
-            self.increment_count("planned_terms");
-        }
-        for process in &mut self.processes {
-            process.planned_term = certificate.as_ref().map(TermCertificate::to_wire);
-        }
+        let members = honest_nodes - change.replaced_nodes;
+        let mut votes = Vec::from_iter(members.iter().filter_map(choose_vote));
+        let term = find_common_term(&votes)?;
+        votes.retain(|vote| vote.term == term);
+        votes.extend(
+            (honest_nodes - members)
+                .iter()
+                .map(|node| sign_vote(term, node)),
+        );
+        let shares = Vec::from_iter(votes.iter().map(|vote| (vote.node, vote.share)));
+        let quorum = shares.get(..cluster.get_quorum())?;
+        let signature = cluster.get_verifier().combine_term_shares(quorum)?;
+        Some(WireTermCertificate { term, signature })
     }
 
     /// Checks that a copy of the disk of `node` enters the epoch with the starting table.

@@ -9,7 +9,8 @@ use curlew_rpc::proto::{self, CertifiedDelta};
 use curlew_table::{PreparedCollection, Table};
 use curlew_types::{
     BootNonce, Cluster, ClusterFile, Decided, NodeIndex, NodeSet, Seal, SealReply, SignedSealReply,
-    TermVote, combine_planned_term, compute_quorum, encode_borsh, verify_requests,
+    TermVote, WireTermCertificate, combine_planned_term, compute_quorum, encode_borsh,
+    find_common_term, verify_requests,
 };
 use futures::future::{join_all, try_join_all};
 use tokio::sync::watch;
@@ -344,32 +345,13 @@ impl Coordinator {
                 );
                 tokio::task::spawn_blocking(move || PreparedCollection::new(table, collection))
             });
-        let checks = self
-            .member_hosts
-            .iter()
-            .zip(0..)
-            .map(|(&host_index, node)| {
-                let (mut client, request) = (
-                    self.hosts[host_index].client.clone(),
-                    proto::CheckPlanRequest {
-                        node,
-                        unreachable_nodes: assignments[node as usize].clone(),
-                        ..plan.clone()
-                    },
-                );
-                let timeout = self.timeout;
-                async move {
-                    let response =
-                        tokio::time::timeout(timeout, client.check_plan(request)).await??;
-                    let response = response.into_inner();
-                    let term_vote = borsh::from_slice::<TermVote>(&response.term_vote).ok();
-                    Ok(Acceptance {
-                        boot_nonce: BootNonce::try_from(&response.boot_nonce[..])?,
-                        is_lost: response.is_lost,
-                        term_vote: term_vote.filter(|vote| u32::from(vote.node) == node),
-                    })
-                }
-            });
+        let checks = (0..self.plan.nodes.len()).map(|member| {
+            let request = proto::CheckPlanRequest {
+                unreachable_nodes: assignments[member].clone(),
+                ..plan.clone()
+            };
+            self.check_plan(member as NodeIndex, request)
+        });
         let results = collect_quorum(
             "accepted the plan",
             &self.plan,
@@ -380,12 +362,6 @@ impl Coordinator {
         .await?;
         for (member, result) in preparation.members.iter_mut().zip(&results) {
             member.boot_nonce = result.as_ref().map(|acceptance| acceptance.boot_nonce);
-        }
-        let votes =
-            (results.iter().flatten()).filter_map(|acceptance| acceptance.term_vote.clone());
-        preparation.planned_term = combine_planned_term(&self.plan, &Vec::from_iter(votes));
-        if let Some(certificate) = &preparation.planned_term {
-            (self.report_progress)(format!("a quorum has voted for term {}", certificate.term));
         }
         // A node that cannot read the new format would be left out of the epoch.
         if self.plan.format_version > self.cluster.get_file().format_version
@@ -418,6 +394,7 @@ impl Coordinator {
             self.check_quorum_without_lost_nodes(&results)?;
         }
 
+        preparation.planned_term = self.elect_planned_term(&results, plan).await;
         if let Some(task) = collection_task {
             preparation.collection = Some(task.await?);
         }
@@ -444,6 +421,52 @@ impl Coordinator {
             preparation.base_table = decided.get_table().clone();
         }
         Ok(preparation)
+    }
+
+    async fn check_plan(
+        &self,
+        member: NodeIndex,
+        request: proto::CheckPlanRequest,
+    ) -> anyhow::Result<Acceptance> {
+        let mut client = self.get_member_host(member).client.clone();
+        let call = client.check_plan(proto::CheckPlanRequest {
+            node: member.into(),
+            ..request
+        });
+        let response = tokio::time::timeout(self.timeout, call)
+            .await??
+            .into_inner();
+        let term_vote = borsh::from_slice::<TermVote>(&response.term_vote).ok();
+        Ok(Acceptance {
+            boot_nonce: BootNonce::try_from(&response.boot_nonce[..])?,
+            is_lost: response.is_lost,
+            term_vote: term_vote.filter(|vote| vote.node == member),
+        })
+    }
+
+    /// Combines the members' votes. If they are too few, it tells the standbys their term.
+    async fn elect_planned_term(
+        &self,
+        acceptances: &[Option<Acceptance>],
+        mut request: proto::CheckPlanRequest,
+    ) -> Option<WireTermCertificate> {
+        let votes = (acceptances.iter().flatten()).map(|acceptance| acceptance.term_vote.clone());
+        let mut votes = Vec::from_iter(votes.flatten());
+        let mut certificate = combine_planned_term(&self.plan, &votes);
+        if certificate.is_none() {
+            request.standby_term = Some(find_common_term(&votes)?);
+            let is_standby = |member: &NodeIndex| {
+                self.member_hosts[usize::from(*member)] >= self.cluster.get_node_count()
+            };
+            votes.retain(|vote| !is_standby(&vote.node));
+            let standbys = (0..acceptances.len() as NodeIndex).filter(is_standby);
+            let results = join_all(standbys.map(|member| self.check_plan(member, request.clone())));
+            votes.extend((results.await.into_iter()).filter_map(|result| result.ok()?.term_vote));
+            certificate = combine_planned_term(&self.plan, &votes);
+        }
+        certificate.inspect(|WireTermCertificate { term, .. }| {
+            (self.report_progress)(format!("a quorum has voted for term {term}"));
+        })
     }
 
     /// A standby cannot fetch cluster files. It needs the later ones to accept the coordinator's

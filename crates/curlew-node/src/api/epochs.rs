@@ -12,8 +12,7 @@ use curlew_storage::FileDisk;
 use curlew_table::{Delta, PreparedCollection, Table};
 use curlew_types::{
     BootNonce, Cluster, ClusterFile, CoordinatorToken, NodeIndex, NodeKey, NodeKeys, Seal,
-    SignedSealReply, TermVote, WireRequest, WireTermCertificate, find_first_term,
-    sign_planned_term,
+    SignedSealReply, WireRequest, WireTermCertificate, find_planned_term, sign_planned_term,
 };
 use parking_lot::Mutex;
 use tonic::service::Routes;
@@ -261,15 +260,18 @@ impl Epochs for EpochsService {
                     .add_nodes(unreachable)
                     .unwrap_or_else(|error| exit_with_failure(&error));
             }
-            let (decided, _) = service.get_decided()?;
-            // The node chooses the term, so a coordinator cannot learn later proposers.
-            let (term, node) = (
-                find_first_term(&plan, decided.get_height().term),
-                message.node as NodeIndex,
-            );
-            let term_vote = sign_planned_term(&plan, term, &keys)
-                .map(|share| super::encode_field(&TermVote { term, node, share }));
-            let table = decided.get_table().clone();
+            // A member chooses the term itself, so that a coordinator cannot choose the proposer.
+            let term = match &service.participant {
+                Participant::Member(shared) => {
+                    let status = &shared.get_status().protocol;
+                    let proposers = [status.proposer, status.standby];
+                    find_planned_term(&service.cluster, &plan, status.term, proposers)
+                }
+                Participant::Standby(_) => message.standby_term,
+            };
+            let sign_vote = |term| sign_planned_term(&plan, term, message.node as NodeIndex, &keys);
+            let term_vote = term.map(|term| super::encode_field(&sign_vote(term)));
+            let table = service.get_decided()?.0.get_table().clone();
             let collection = (plan.get_raised_minimum_request_epoch())
                 .filter(|_| !plan.has_complete_collection())
                 .map(|_| PreparedCollection::new(table, plan.build_collection()));

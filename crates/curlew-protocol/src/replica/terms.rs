@@ -40,7 +40,7 @@ impl Replica {
         Ok(())
     }
 
-    /// Enters the planned term once its proposer has a link, which a new member needs round trips for.
+    /// Enters the planned term once this node has a link to its proposer. Without one, an election follows.
     pub(super) fn poll_planned_term(&mut self) {
         let context = &self.context;
         let is_due = |certificate: &&TermCertificate| {

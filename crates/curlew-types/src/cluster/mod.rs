@@ -36,8 +36,8 @@ use crate::{compute_max_faulty_count, compute_quorum};
 pub struct Cluster {
     file: Arc<ClusterFile>,
     hash: Hash,
-    /// What term votes sign.
-    pub(crate) term_hash: Hash,
+    /// What the votes for a planned term sign. `None` in the first epoch.
+    pub(crate) plan_hash: Option<Hash>,
     all_nodes: NodeSet,
     region_nodes: Vec<NodeSet>,
     operator_indexes: HashMap<OperatorId, usize>,
@@ -59,13 +59,9 @@ impl Cluster {
         for (index, node) in file.nodes.iter().enumerate() {
             region_nodes[node.region].insert(index as NodeIndex);
         }
-        let hash = file.compute_hash();
         let cluster = Self {
-            hash,
-            term_hash: match file.has_planned_term() {
-                true => file.to_plan().compute_hash(),
-                false => hash,
-            },
+            hash: file.compute_hash(),
+            plan_hash: file.previous_hash.map(|_| file.to_plan().compute_hash()),
             all_nodes: (0..file.nodes.len() as NodeIndex).collect(),
             region_nodes,
             operator_indexes: file

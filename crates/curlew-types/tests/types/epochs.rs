@@ -33,51 +33,61 @@ fn accept_plan_signatures_only_as_seal_of_their_epoch() {
 }
 
 #[test]
-fn certify_first_term_from_valid_votes_for_plan() {
-    use curlew_types::{combine_planned_term, find_first_term, sign_planned_term};
+fn certify_planned_term_and_its_proposer_from_valid_votes() {
+    use curlew_types::{
+        combine_planned_term, find_first_term, find_planned_term, sign_planned_term,
+    };
 
     let mut generated = create_cluster(4);
-    let mut plan = generated.cluster.get_file().to_plan();
-    (plan.epoch, plan.previous_hash) = (2, Some(generated.cluster.get_hash()));
-    // The logs of release 0.4.0 hold term certificates for the whole file's hash.
-    plan.format_version = 2;
-    assert!(sign_planned_term(&plan, 1, &generated.node_keys[0]).is_none());
-    plan.format_version = 3;
+    let previous = generated.cluster.clone();
+    let mut plan = previous.get_file().to_plan();
+    (plan.epoch, plan.previous_hash) = (2, Some(previous.get_hash()));
     let period = 2 * plan.regions.len() as u64;
     let terms = [0, 1, period, period + 2].map(|term| find_first_term(&plan, term));
     assert_eq!(terms, [1, 1, period, 2]);
+    let mut replacement = plan.clone();
+    replacement.nodes.remove(1);
+    let find_term = |proposers| find_planned_term(&previous, &replacement, 2, proposers);
+    assert_eq!(find_term([Some(1), Some(3)]), Some(2 + 3 * period));
+    assert_eq!(find_term([Some(1), None]), None);
 
-    let mut votes = [0, 1, 2, 3].map(|node: NodeIndex| TermVote {
-        term: 2,
-        node,
-        share: sign_planned_term(&plan, 2, &generated.node_keys[usize::from(node)]).unwrap(),
-    });
-    votes[0].share = votes[1].share;
-    assert_eq!(combine_planned_term(&plan, &votes[..3]), None);
-    let wire = combine_planned_term(&plan, &votes).unwrap();
-    assert_error(
-        verify_term_certificate(wire.clone(), &generated.cluster),
-        "term certificate",
-    );
-    let starting_root = Table::default().get_root();
-    (generated.edit_cluster(|file| {
-        *file = ClusterFile {
-            starting_root,
-            ..plan
-        }
-    }))
-    .unwrap();
-    generated
-        .edit_cluster(|file| file.nodes[0].boot_nonce = Some([1; _]))
-        .unwrap();
-    verify_term_certificate(wire.clone(), &generated.cluster).unwrap();
+    let keys = generated.node_keys.clone();
+    let certify_term = |term| {
+        let mut votes = [0, 1, 2, 3]
+            .map(|node: NodeIndex| sign_planned_term(&plan, term, node, &keys[usize::from(node)]));
+        votes[0].share = votes[1].share;
+        assert_eq!(combine_planned_term(&plan, &votes[..3]), None);
+        combine_planned_term(&plan, &votes).unwrap()
+    };
+    let complete_plan = |file: &mut ClusterFile| {
+        *file = plan.clone();
+        (file.starting_root, file.nodes[0].boot_nonce) =
+            (Table::default().get_root(), Some([1; _]));
+    };
+    generated.edit_cluster(complete_plan).unwrap();
+    let cluster = generated.cluster.clone();
     generated
         .edit_cluster(|file| file.max_entry_count += 1)
         .unwrap();
-    assert_error(
-        verify_term_certificate(wire, &generated.cluster),
-        "term certificate",
-    );
+    for (proposer, previous_term) in [(0, 1), (1, period), (3, 1), (3, period)] {
+        let term = find_planned_term(&previous, &plan, previous_term, [Some(proposer), None]);
+        let wire = certify_term(term.unwrap());
+        let certificate = verify_term_certificate(wire.clone(), &cluster).unwrap();
+        assert_eq!(certificate.get_proposer(&cluster), proposer);
+        for other in [&previous, &generated.cluster] {
+            assert_error(
+                verify_term_certificate(wire.clone(), other),
+                "term certificate",
+            );
+        }
+    }
+    // These name no node.
+    for term in [0, period, 5 * period + 1, u64::MAX] {
+        assert_error(
+            verify_term_certificate(certify_term(term), &cluster),
+            "term certificate",
+        );
+    }
 }
 
 #[test]

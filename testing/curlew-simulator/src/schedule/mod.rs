@@ -173,7 +173,7 @@ impl Schedule {
             holders: faulty,
             replaced_nodes: self.choose_subset(honest, replaced_count),
             collects_tombstones: self.rng.random(),
-            raises_format: replaced_count < 2,
+            plans_term: replaced_count % 2 == 0,
             ..EpochChange::default()
         };
         self.simulator.change_epoch(change)?;

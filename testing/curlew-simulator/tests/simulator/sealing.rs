@@ -8,7 +8,7 @@ use curlew_protocol::message::Message;
 use curlew_simulator::{
     Config, DiskFault, EpochChange, Fault, Simulator, build_prefix, build_update,
 };
-use curlew_types::NodeSet;
+use curlew_types::{NodeIndex, NodeSet};
 
 use crate::{
     SECOND, TIMEOUT, commit_update, heal_and_converge, restart_nodes, select_others, start_cluster,
@@ -233,51 +233,58 @@ fn release_view_of_previous_epoch_at_first_publication() -> Result<()> {
     Ok(())
 }
 
-/// Begins an epoch whose first term was elected with the plan, and starts no process.
-fn plan_first_term(seed: u64) -> Result<Simulator> {
-    let (mut simulator, _) = start_cluster(Config::new(7, seed))?;
-    (0..7).for_each(|node| simulator.send_seal(node));
+/// Begins an epoch with a planned term, and starts no process. Also returns the expected proposer.
+fn plan_first_term(seed: u64, replaces_proposer: bool) -> Result<(Simulator, NodeIndex)> {
+    let (mut simulator, _) = start_cluster(Config::new(16, seed))?;
     simulator.run_for(SECOND)?;
+    (0..16).for_each(|node| simulator.send_seal(node));
+    simulator.run_for(SECOND)?;
+    let status = simulator.get_status(0).context("node 0 is down")?;
+    let (proposer, standby) = (status.proposer.zip(status.standby)).context("no standby")?;
+    // So many standbys that the quorum needs their votes.
+    let others = NodeSet::from_iter(
+        (0..16)
+            .filter(|node| ![proposer, standby].contains(node))
+            .take(6),
+    );
     simulator.change_epoch(EpochChange {
-        raises_format: true,
+        plans_term: true,
+        replaced_nodes: others | NodeSet::from_iter(replaces_proposer.then_some(proposer)),
         ..EpochChange::default()
     })?;
-    Ok(simulator)
+    Ok((
+        simulator,
+        if replaces_proposer { standby } else { proposer },
+    ))
 }
 
 #[test]
-fn enter_planned_term_at_once_and_forward_backlog() -> Result<()> {
+fn keep_proposer_in_planned_term_and_forward_backlog() -> Result<()> {
     for seed in 0..8 {
-        let mut simulator = plan_first_term(seed)?;
-        let nodes = simulator.get_all_processes();
+        let (mut simulator, proposer) = plan_first_term(seed, seed % 2 == 1)?;
         simulator.set_message_filter(|_, _, message| {
-            let is_dropped = matches!(message, Message::LaneBatch { .. });
-            (!is_dropped).then_some(Duration::ZERO)
+            (!matches!(message, Message::LaneBatch { .. })).then_some(Duration::ZERO)
         });
-        simulator.apply_fault(nodes, Fault::Start)?;
-        // Only the proposer can have a term before any link is up.
+        simulator.apply_fault(simulator.get_all_processes(), Fault::Start)?;
+        // No link is up yet.
         simulator.run_for(Duration::from_micros(100))?;
-        let statuses = nodes.iter().filter_map(|node| simulator.get_status(node));
-        let proposers = Vec::from_iter(statuses.filter_map(|status| status.proposer));
-        assert_eq!(proposers.len(), 1, "seed {seed}");
-        let [ingress] = select_others(&simulator, proposers[0]);
-        commit_update(&mut simulator, ingress, SECOND)?;
+        let status = simulator
+            .get_status(proposer)
+            .context("the proposer is down")?;
+        assert_eq!(status.proposer, Some(proposer), "seed {seed}");
+        let [ingress] = select_others(&simulator, proposer);
+        let view = commit_update(&mut simulator, ingress, 2 * SECOND)?;
+        assert_eq!(view.get_height().term, status.term, "seed {seed}");
     }
     Ok(())
 }
 
 #[test]
-fn replace_proposer_of_planned_term_that_never_starts() -> Result<()> {
+fn elect_first_term_if_planned_proposer_never_starts() -> Result<()> {
     for seed in 0..8 {
-        let mut simulator = plan_first_term(seed)?;
-        let nodes = simulator.get_all_processes();
+        let (mut simulator, proposer) = plan_first_term(seed, false)?;
+        let nodes = simulator.get_all_processes() - NodeSet::from_node(proposer);
         simulator.apply_fault(nodes, Fault::Start)?;
-        simulator.run_for(Duration::from_micros(100))?;
-        let mut statuses = nodes.iter().filter_map(|node| simulator.get_status(node));
-        let proposer = statuses
-            .find_map(|status| status.proposer)
-            .context("no proposer")?;
-        simulator.apply_fault(NodeSet::from_node(proposer), Fault::Kill)?;
         let [ingress] = select_others(&simulator, proposer);
         commit_update(&mut simulator, ingress, 2 * SECOND)?;
     }

@@ -166,6 +166,7 @@ The [manual](../README.md#manual) describes the present, and the status says wha
 | [1123](1123-connections-that-outlive-an-epoch.md) | Connections that outlive an epoch | In use |
 | [1124](1124-a-lagging-tombstone-collection.md) | A lagging tombstone collection | In use |
 | [1320](1320-a-drain-before-the-seal.md) | A drain before the seal | In use |
+| [1500](1500-the-pause-of-an-epoch-change.md) | The pause of an epoch change | In use |
 
 ## Clients
 
@@ -285,6 +286,7 @@ The [manual](../README.md#manual) describes the present, and the status says wha
 | [1160](1160-where-the-time-goes.md) | Where the time goes at full size | Measurement |
 | [1164](1164-peak-on-one-machine-with-lanes.md) | Peak on one machine was slower with lanes | Measurement |
 | [1165](1165-failover-and-load-at-full-size.md) | Failover and load at full size | Measurement |
+| [1166](1166-the-cost-of-lanes-at-full-size.md) | The cost of lanes at full size | Measurement |
 
 ## Simulator, testnet and replay
 

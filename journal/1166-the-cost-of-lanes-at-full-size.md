@@ -40,7 +40,7 @@ decided 12,000 requests per second on hosts that were 31% idle. The windows now 
 | Always 5 Δ | Five simulator tests with faulty proposers fail, one at 2,152 ms |
 | **A round trip, a tick and 0.5 Δ, plus 0.25 ms per node and request in flight, up to 5 Δ** | Chosen. A false timeout costs in proportion to that product. It deletes the estimate, and the restart of the timers after a takeover. |
 
-On eight simulated nodes with 60% steal, a step in the load now puts no request into a lane, against 44 to 216 before. At 500 requests/s, a proposer that withholds gains about 50 ms.
+On eight simulated nodes with 60% steal, a step in the load puts requests into lanes on 2 of 12 seeds, against 8 before, and a quarter as many in total. At 500 requests/s, a proposer that withholds gains about 50 ms.
 Two tests whose outcome depends on the seed failed on one parent commit, and passed on the next. For one of them, an epoch change under `withhold`, 4 of 20 further seeds exceed 2 s both with and without this rule.
 Forwarding again after a takeover was built and removed: from a distant region, the answer comes after the timeout.
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use curlew_protocol::Refusal;
 use curlew_protocol::message::{BatchBody, BatchId, Message};
-use curlew_protocol::tuning::OVERDUE_TIMEOUT;
+use curlew_protocol::tuning::{DECISION_TIMEOUT, DELTA, OVERDUE_TIMEOUT};
 use curlew_simulator::{Config, Fault, Simulator, build_update};
 use curlew_types::{Height, NodeIndex, NodeSet, Request, TermVote};
 
@@ -369,5 +369,32 @@ fn admit_quiet_operator_while_another_holds_twice_the_limit() -> Result<()> {
         Some(Err(Refusal::Overloaded(_)))
     ));
     assert!(simulator.get_reply(&quiet).is_none());
+    Ok(())
+}
+
+#[test]
+fn wait_longer_for_forwards_under_load() -> Result<()> {
+    let delay = Some(SECOND / 5);
+    for (request_count, forward_delay, expected_lane_count) in
+        [(1, delay, 1), (100, delay, 0), (100, None, 100)]
+    {
+        let (mut simulator, proposer) = start_cluster(Config::new(16, 0))?;
+        let [ingress] = select_others(&simulator, proposer);
+        simulator.set_message_filter(move |_, _, message| match message {
+            Message::Forward(_) => forward_delay,
+            _ => Some(Duration::ZERO),
+        });
+        let previous_count = get_counters(&simulator, ingress).announced_request_count;
+        for index in 0..request_count {
+            let request = simulator.sign_updates(&[build_update(index, 1, Some(1))])?;
+            simulator.submit_request(ingress, &request);
+        }
+        simulator.run_for(DECISION_TIMEOUT + DELTA)?;
+        assert_eq!(
+            get_counters(&simulator, ingress).announced_request_count - previous_count,
+            expected_lane_count,
+            "request_count {request_count}, forward_delay {forward_delay:?}"
+        );
+    }
     Ok(())
 }

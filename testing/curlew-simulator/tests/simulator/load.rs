@@ -69,15 +69,3 @@ fn limit_throughput_by_client_cores_and_by_host_datagrams() -> Result<()> {
     }
     Ok(())
 }
-
-#[test]
-fn use_no_lane_after_step_in_load_on_hosts_with_steal() -> Result<()> {
-    for seed in 1..=3 {
-        let report = simulate_load(&format!(
-            "healthy --nodes 8 --rate 4000 --cores 1 --steal-percent 60 --duration-s 4 --seed {seed}"
-        ))?;
-        let total = report.total;
-        assert_eq!((total.failed_count, total.announced_request_count), (0, 0));
-    }
-    Ok(())
-}

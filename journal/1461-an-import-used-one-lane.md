@@ -32,6 +32,7 @@ take a burst no faster. A largest window of 256 gained nothing, and cost 70 to 8
 | Other change | Own gain |
 | --- | --- |
 | Four threads parse a CSV file's rows. A row that fails there, or has several lines, is parsed again in order. | 1.9 s to 1.04, on the busy machine. With the check of next hops on the reading thread it was 1.45: the others' reference counts share that cache line. |
+| The pipeline ranks a batch on its own thread, unless it must ask the nodes. With a task for each, a fifth of the window waited for ranks. | Submission of 2 million: 5.3, 5.0 and 5.6 s to 4.8, 4.7 and 4.7, alternating at a load average of 60 |
 | A command compares its stored cluster file by its bytes, instead of parsing it a second time, and starts 6 worker threads instead of one per core | The second parse took 8 ms under `strace` |
 
 ## What stands in the way

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_scheduling::Backoff;
+use futures::FutureExt;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
@@ -148,7 +149,13 @@ impl<T: Send + 'static> Pipeline<T> {
             }
             let is_paused = Instant::now() < self.window.paused_until;
             if !is_paused {
-                self.start_tasks();
+                self.start_submissions();
+                if let Some(ranking) = self.start_ranking() {
+                    match self.handle_ranking(ranking) {
+                        Some(completion) => break completion,
+                        None => continue,
+                    }
+                }
             }
             let is_waiting = is_paused && !(self.unranked.is_empty() && self.queued.is_empty());
             let completion = tokio::select! {
@@ -164,16 +171,23 @@ impl<T: Send + 'static> Pipeline<T> {
         Some((submission.tag, submission.write, result))
     }
 
-    fn start_tasks(&mut self) {
-        if self.ranking.is_empty()
-            && let Some(mut submission) = self.unranked.pop_front()
-        {
-            let writer = Arc::clone(&self.writer);
-            self.ranking.spawn(async move {
-                let result = writer.rank_write(&mut submission.write, None).await;
-                (submission, result.map(drop))
-            });
+    /// Ranks the next batch. Only one that must ask the nodes gets a task: the ranks of all requests
+    /// in flight then stay in this thread's cache.
+    fn start_ranking(&mut self) -> Option<(Submission<T>, Result<()>)> {
+        let mut submission = self.unranked.pop_front_if(|_| self.ranking.is_empty())?;
+        let writer = Arc::clone(&self.writer);
+        let mut ranking = Box::pin(async move {
+            let result = writer.rank_write(&mut submission.write, None).await;
+            (submission, result.map(drop))
+        });
+        let result = tokio::task::unconstrained(&mut ranking).now_or_never();
+        if result.is_none() {
+            self.ranking.spawn(ranking);
         }
+        result
+    }
+
+    fn start_submissions(&mut self) {
         while self.running.len() < self.window.size
             && let Some(mut submission) = self.queued.pop_front()
         {

@@ -84,7 +84,7 @@ const TICK_PER_NODE: Duration = Duration::from_micros(160);
 const TICK_PER_HOST_NODE: Duration = Duration::from_micros(375);
 /// Requests and proposals compete for a host's cores, so the tick is at least this long for each unit
 /// of cost that the host's nodes together handle per second, up to `MAX_LOAD_TICK`.
-pub const TICK_PER_HOST_COST_RATE: Duration = Duration::from_nanos(7);
+pub const TICK_PER_HOST_COST_RATE: Duration = Duration::from_nanos(5);
 pub const MAX_LOAD_TICK: Duration = multiply_delta(0.3);
 
 /// These bound the rates at which the proposer receives forwards and reports.

@@ -283,6 +283,8 @@ The [manual](../README.md#manual) describes the present, and the status says wha
 | [212](212-two-optimizations-removed.md) | Two optimizations removed | In use |
 | [1062](1062-the-ingress-without-a-batch-timer.md) | The ingress without a batch timer | In use |
 | [1260](1260-processor-time-of-a-node.md) | A node's processor time | In use |
+| [1440](1440-fewer-pairings.md) | Fewer pairings, and a shorter tick | In use |
+| [1441](1441-verification-jobs-and-the-protocol-thread.md) | Verification jobs, and the protocol thread's cost per request | In use |
 | [1160](1160-where-the-time-goes.md) | Where the time goes at full size | Measurement |
 | [1164](1164-peak-on-one-machine-with-lanes.md) | Peak on one machine was slower with lanes | Measurement |
 | [1165](1165-failover-and-load-at-full-size.md) | Failover and load at full size | Measurement |

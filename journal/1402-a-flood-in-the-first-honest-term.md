@@ -16,9 +16,9 @@ Three rules let the flood through:
 | --- | --- |
 | The product | 0 of 2 |
 | A: the proposer takes a throttled lane only while its chain is short | 0 of 2 |
-| B: nacks at a tenth or so of the service rate, and a new term's window counts the batches that it takes over | With A: 0 of 2 |
+| B: nacks at 0.1 to 0.5 of the service rate, and a new term's window counts the batches that it takes over | With A: 0 of 2 |
 | C: no override by a quorum's reports | Not run alone |
-| D: the throttle's limit starts at 9,000 requests/s, and can fall to 2,000 | With B: 0 of 3 |
+| D: the throttle's limit starts at 9,000 requests/s, and can fall to 2,000 | With B, and only a floor of 4,000: 0 of 3 |
 | E: the proposer drops all forwards while lanes lag beside a throttled operator | Not run alone |
 | A, B, C and E | 1 of 3 |
 | B to E; A to D; all five | 2 of 3 each |

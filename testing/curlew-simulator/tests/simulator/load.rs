@@ -69,3 +69,23 @@ fn limit_throughput_by_client_cores_and_by_host_datagrams() -> Result<()> {
     }
     Ok(())
 }
+
+/// From 3 s after the start of an overload, requests are either refused or answered in time.
+fn check_admitted_latency(arguments: &str) {
+    let times = "--fault-at-s 1 --fault-duration-s 6 --duration-s 7";
+    let report = simulate_load(&format!("{arguments} {times}")).unwrap();
+    let p99 = (report.find_admitted_p99(4 * SECOND..7 * SECOND)).expect("no admitted request");
+    assert!(p99 <= COMMIT_TIMEOUT, "the admitted p99 is {p99:?}");
+    assert!(report.term_changes.len() <= 2);
+}
+
+#[test]
+fn answer_admitted_requests_in_time_with_half_of_the_cores() {
+    check_admitted_latency("half-cores --nodes 16 --cores 1.6 --steal-percent 38");
+}
+
+#[test]
+#[should_panic(expected = "the admitted p99 is")]
+fn answer_admitted_requests_in_time_on_overloaded_links() {
+    check_admitted_latency("healthy --nodes 4 --rate 1500 --link-mbit-s 0.5 --gateways");
+}

@@ -458,7 +458,7 @@ The [known issues](../docs/known-issues.md) list those that are still open.
 - [932](932-an-epoch-change-through-node-addresses.md) An epoch change ignored `node_addresses`
 - [933](933-removed-nodes-after-a-healed-cut.md) Removed nodes issued a receipt after a healed cut
 - [935](935-leads-of-the-epochs-without-a-fix.md) Leads on epoch changes without a fix
-- [936](936-quorum-needs-a-node-that-missed-the-plan.md) An epoch's quorum needs a node that missed the plan (open)
+- [936](936-quorum-needs-a-node-that-missed-the-plan.md) An epoch's quorum needs a node that missed the plan
 - [937](937-calls-to-nodes-with-rotated-keys.md) A forced recovery called nodes whose keys an ordinary change had rotated
 - [938](938-the-remedy-for-a-tls-mismatch.md) The remedy for a TLS mismatch left out a step
 - [960](960-a-node-of-an-earlier-epoch.md) A node of an earlier epoch counted as a liar (H3)

@@ -1,11 +1,14 @@
 //! Holds the prepared tombstone collection of the last plan, which keeps that work out of the commit gap.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use curlew_table::PreparedCollection;
+use curlew_table::{PreparedCollection, Table};
 use parking_lot::Mutex;
 use tokio::task::{JoinHandle, spawn_blocking};
+
+/// The changes of this interval are all that remains to be joined while writes are stopped.
+const ADVANCE_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 struct State {
@@ -17,11 +20,12 @@ struct State {
 pub(crate) struct CollectionSlot(Arc<Mutex<State>>);
 
 impl CollectionSlot {
-    /// Returns the task that frees `collection` after `lifetime`.
+    /// Returns the task that advances `collection` to each result of `get_table`, and frees it after `lifetime`.
     pub fn replace_collection(
         &self,
         collection: Option<PreparedCollection>,
         lifetime: Duration,
+        get_table: impl Fn() -> Option<Table> + Send + 'static,
     ) -> JoinHandle<()> {
         let (slot, mut state) = (self.clone(), self.0.lock());
         let replacement_count = state.replacement_count + 1;
@@ -29,15 +33,22 @@ impl CollectionSlot {
             collection,
             replacement_count,
         };
-        let free_collection = move || {
-            let mut state = slot.0.lock();
-            if state.replacement_count == replacement_count {
-                state.collection = None;
-            }
-        };
+        let deadline = Instant::now() + lifetime;
         tokio::spawn(async move {
-            tokio::time::sleep(lifetime).await;
-            spawn_blocking(free_collection).await.ok();
+            loop {
+                tokio::time::sleep(ADVANCE_INTERVAL).await;
+                let (slot, table) = (slot.clone(), get_table());
+                let advance_collection = move || {
+                    let mut state = slot.0.lock();
+                    (state.replacement_count == replacement_count).then_some(())?;
+                    state.collection.take_if(|_| Instant::now() >= deadline);
+                    state.collection.as_mut()?.advance_base(&table?);
+                    Some(())
+                };
+                if !matches!(spawn_blocking(advance_collection).await, Ok(Some(()))) {
+                    return;
+                }
+            }
         })
     }
 
@@ -51,7 +62,7 @@ impl CollectionSlot {
 
 #[cfg(test)]
 mod tests {
-    use curlew_table::{Collection, Table};
+    use curlew_table::Collection;
 
     use super::*;
 
@@ -65,6 +76,7 @@ mod tests {
                     Collection::from_epoch(2),
                 )),
                 lifetime,
+                || Some(Table::default()),
             )
         };
         let first_expiry = replace_collection(Duration::ZERO);

@@ -60,6 +60,13 @@ impl PreparedCollection {
         &self.collection
     }
 
+    /// Makes `table` the base if it dominates that, which leaves less for [`Self::collect_from`].
+    pub fn advance_base(&mut self, table: &Table) {
+        if table.dominates(&self.base) {
+            self.collect_from(table);
+        }
+    }
+
     /// Returns `table` after the collection, and makes it the base. That is fast if it dominates the
     /// base, and has gained no expired tombstone.
     pub fn collect_from(&mut self, table: &Table) -> Table {
@@ -151,6 +158,15 @@ mod tests {
                 };
                 let expected = Table::from_iter(table.iter().filter(is_kept)).get_root();
                 assert_eq!(table.collect_records(&rule).get_root(), expected);
+                let (base, other) = (
+                    collection.base.clone(),
+                    &tables[rng.random_range(0..tables.len())],
+                );
+                collection.advance_base(other);
+                assert_eq!(
+                    &collection.base,
+                    if other.dominates(&base) { other } else { &base }
+                );
                 assert_eq!(collection.collect_from(&table).get_root(), expected);
                 tables.push(table);
             }

@@ -101,7 +101,7 @@ impl Closing {
         if self.start.is_none() {
             // The first reply's view leaves few changes for the last reply.
             if let Some(collection) = collection {
-                collection.collect_from(view.get_table());
+                collection.advance_base(view.get_table());
             }
             self.replies.insert(node, reply);
             let discard = |node| {

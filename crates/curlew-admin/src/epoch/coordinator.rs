@@ -419,6 +419,11 @@ impl Coordinator {
                 };
             }
             preparation.base_table = decided.get_table().clone();
+            if let Some(collection) = &mut preparation.collection {
+                collection.advance_base(&preparation.base_table);
+                // Lets the task that follows the views catch up.
+                tokio::time::sleep(RETRY_INTERVAL / 2).await;
+            }
         }
         Ok(preparation)
     }

@@ -32,7 +32,7 @@ use crate::{NodeConfig, previous_view};
 
 /// Fits a whole table. Only an administrator's messages are decoded.
 const MAX_MESSAGE_BYTES: usize = 1 << 30;
-/// A prepared collection takes a second table's memory, and a coordinator may abandon its plan. A
+/// A prepared collection takes memory and a second join of each change, and a coordinator may abandon its plan. A
 /// change that comes later only pauses writes for longer.
 const COLLECTION_LIFETIME: Duration = Duration::from_secs(300);
 /// A voting node answers a seal after its drain and one fsync.
@@ -210,14 +210,6 @@ impl EpochsService {
             tokio::time::timeout(SEAL_TIMEOUT, replies.recv())
                 .await
                 .map_err(|_| format!("no seal reply within {SEAL_TIMEOUT:?}"))??;
-        // While the reply and the file travel, the prepared collection gains the changes since the plan.
-        let (slot, (decided, _)) = (self.collection.clone(), self.get_decided()?);
-        tokio::task::spawn_blocking(move || {
-            slot.use_collection(|collection| {
-                collection.as_mut()?.collect_from(decided.get_table());
-                Some(())
-            })
-        });
         let mut response = proto::SealResponse::default();
         if has_passed_fence {
             response.boot_nonce = self.boot_nonce.to_vec().into();
@@ -275,9 +267,9 @@ impl Epochs for EpochsService {
             let collection = (plan.get_raised_minimum_request_epoch())
                 .filter(|_| !plan.has_complete_collection())
                 .map(|_| PreparedCollection::new(table, plan.build_collection()));
-            service
-                .collection
-                .replace_collection(collection, COLLECTION_LIFETIME);
+            let source = service.clone();
+            let get_table = move || Some(source.get_decided().ok()?.0.get_table().clone());
+            (service.collection).replace_collection(collection, COLLECTION_LIFETIME, get_table);
             *service.plan.lock() = Some(plan);
             Ok(proto::CheckPlanResponse {
                 term_vote: term_vote.unwrap_or_default(),

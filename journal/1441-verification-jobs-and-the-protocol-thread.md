@@ -50,7 +50,7 @@ One mesh with 119 real peers on loopback, which exchange 1,983 messages of 300 b
 A message takes 1.9 `sendmsg` calls and half a wake-up. Over half of `sendmsg` is waking the receiver, which loopback charges to the sender. No function outside the kernel has over 2.1%. The other datagrams acknowledge, and are fewer on a
 path that allows the full delay of 60 ms. **We found nothing to remove: only fewer messages help.** Verifying lanes' headers in batches would save at most 0.06 cores, and half of that once delayed lanes stretch their interval, so it was not built.
 
-The ingress is as flat. Of its 117 µs per request at Peak, the kernel takes 32 and the signature 32, in batches of ten. **The target of 40 is missed,** and with one connection per operator it is below those two.
+The ingress is as flat. Of its 120 µs per request at Peak, the kernel takes about 33 and the signature about 32, in batches of ten. **The target of 40 is missed,** and with one connection per operator it is below those two.
 
 ## The highest rates
 
@@ -72,6 +72,16 @@ Single runs of 8 to 10 s, with one client per region, at 0.1 to 0.7% steal. The 
 In requests of 1,000, the join is two thirds of the protocol thread, and a second thread adds half as much again. Hashing is a third of it, the descent's cache misses a quarter, and encoding and sorting a fifth. Alone it takes
 1.25 µs per update, against the roofline of 1.1 in entry 011. So 1 million updates/s need 20 idle cores for the joins of 16 nodes.
 
-**120 simulated nodes with eight cores each pass the old cap, but not by much.** From idle, they decide 60,000 requests/s at a median of 520 ms, and at most 73,000 of 80,000. With the join's cost lowered to the measured 4.7 µs,
-they decide at most 76,000 of 150,000. An aggregator sends each batch to 14 nodes, and its one mesh thread then handles 92,000 datagrams per second, which is about all that it can. 150,000 requests/s would be 1.85 Gbit/s from that thread.
-The next step is to spread a region's batches over several aggregators.
+**120 simulated nodes with eight cores each pass the old cap, but not by much.** From idle, they decide 60,000 requests/s at a median of 520 ms, and at most 73,000 of 80,000. With the join's cost lowered to 4.7 µs per request,
+they decide at most 76,000 of 150,000. The busiest host then averages 92,000 datagrams per second, at 9 µs each on one mesh thread. We infer that it is an aggregator, which sends each batch to 14 nodes:
+150,000 requests/s would be 1.85 Gbit/s from that thread. The next step is to spread a region's batches over several aggregators.
+
+**A late certificate makes itself later.** It lengthens the tick to up to 100 ms, and the larger joins then keep the certificates late. Simulated with one seed, p50; p99 in ms of the fourth second:
+
+| Longest tick | 16 nodes, 80,000 requests/s | 120 nodes, 60,000 |
+| --- | --- | --- |
+| **100 ms** | 434; 500 | 508; 946 |
+| The time of 2,400 requests (`eff0814`) | 444; 512 | 496; 706 |
+| The time of 1,000 requests, which is about the shortest tick | 366; 436 | 364; 428 |
+
+Only the last row helps. It would also halve the longest tick at Peak, and spend more pairings while a backlog drains. We have not tested that on starved hosts at full size, so neither is in the product.

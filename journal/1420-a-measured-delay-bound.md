@@ -24,10 +24,21 @@ so that rule breaks the promise. And a cluster that never complains is no better
 
 Fewer term changes alone gained nothing. The gain comes from the other timeouts: fewer fetches, and fewer forwards that enter a lane.
 
-**Decision.** Δ is at least 50 times the mean lateness of a node's polls, plus the mean age of its syncs. A proposer controls the age of proposals, and any operator can lengthen verification jobs.
+**Decision.** Δ is at least the mean age of a node's syncs, and 50 times the mean lateness of its polls, up to 250 ms. A proposer controls the age of proposals, and any operator can lengthen verification jobs.
 A median node's polls were 0.6 ms late with spare cores and the same steal, and 2 to 4 ms without, so the factor leaves the former at 100 ms. The backoff is deleted, and with it the complaint about a clock that is ahead.
 
-**The cost.** On hosts whose polls are over 2 ms late, a failover and a faulty proposer take longer in proportion.
+**The limit** came later. Large joins delay polls too: under a flood, half of the nodes reached a Δ of 0.6 to 1.1 s, and did not complain during a stall of 2.5 s. A faulty proposer could cause that.
+The same runs, with the new windows and entry 1421, which took away much of the gain:
+
+| Factor; limit | `epoch` | `kill-region` | Term changes |
+| --- | --- | --- | --- |
+| 0 | 4.5; 5.0 | 2.5; 4.9 | 17 |
+| 50; none | 3.8; 4.4 | 2.5; 3.5 | 11 |
+| **50; 250 ms** | 3.8; 4.2 | 2.9; 4.2 | 11 |
+| 100; 250 ms | 3.6; 4.2 | 2.4; 3.3 | 9 |
+| 100; 170 ms | 4.4; 5.8 | 3.0; 4.4 | 12 |
+
+**The cost.** On hosts whose polls are over 2 ms late, a failover and a faulty proposer take up to 2.5 times as long, which can exceed 2 s.
 
 ## What the backoff had hidden
 

@@ -71,7 +71,8 @@ impl Takeover {
         let (deadline, step) = if context.get_standby() == Some(context.node) {
             (self.get_silence_deadline(context), 1)
         } else {
-            (self.challenge?.1 + context.scale_timeout(RETRY_TIMEOUT), 2)
+            // Not scaled: a busy proposer has a long Δ, and no certificate forms while the nodes are split.
+            (self.challenge?.1 + RETRY_TIMEOUT, 2)
         };
         let range = context.get_range().checked_add(step)?;
         Some((deadline.max(self.scheduled_at + MARGIN), range))

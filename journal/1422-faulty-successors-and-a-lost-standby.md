@@ -27,6 +27,14 @@ Five stressed loads without attackers had as many term changes with 1.5 Δ as wi
 `kill-region` on 16 simulated nodes, five seeds: 604 to 636 ms. A silence timeout of 1.2 Δ with a poll at its deadline gave 570 to 616. But silence also moves forwards into the lanes, and a healthy cluster with `--steal-percent 38`
 went from a mean window of 552 to 610 ms. Neither was kept.
 
+Forwards now enter the lane only once f + 1 nodes complain. Before, each short pause of a proposer without a standby activated the lane of whichever node polled then. That costs a real failure time:
+
+| Complaints needed | 16 nodes, mean of five seeds | 40 nodes | Healthy with `--steal-percent 60` |
+| --- | --- | --- | --- |
+| The node's own | 624 ms | 655 ms | 628 ms |
+| Two | 639 | 663 | Not run. Complaints last 1 s, so two separate pauses sufficed. |
+| **f + 1** | 668 | 678 | 608 |
+
 ## A standby that stays down
 
 After 60 s without a voting standby, nodes ask for the next term of the same region, as placement does. That takes a majority, waits while lanes lag, and has placement's backoff, so a faulty standby gains only a new draw.

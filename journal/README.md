@@ -59,6 +59,7 @@ The [manual](../README.md#manual) describes the present, and the status says wha
 | [1420](1420-a-measured-delay-bound.md) | A measured delay bound | In use |
 | [1421](1421-a-term-change-repeats-no-join.md) | A term change repeats no join | In use |
 | [1422](1422-faulty-successors-and-a-lost-standby.md) | Faulty successors, and a standby that stays down | In use |
+| [1423](1423-mutations-and-model-check-with-lanes.md) | The mutations and the model check with lanes | In use |
 | [1201](1201-no-window-for-forwards.md) | No window for forwards | In use |
 
 ## Overload and admission

@@ -53,3 +53,19 @@ Six attacks by voters on 40 nodes, and a starved cluster of 32, with three seeds
 | The longer timeout for a delayed lane, and two other exceptions | `slow-links` had 10 term changes instead of 4 |
 
 The first two are 15 lines against attacks that the simulator lacks, so these runs cannot justify deleting them.
+
+## The misses of entry 1221 now
+
+Simulated at Peak on 16 nodes of two cores, seed 1, with the new windows and client too.
+
+| Case | Before, ms | Now | What remains |
+| --- | --- | --- | --- |
+| Two `split_batches` successors | 4,644 | 2,490 | At a lower rate, three elections took 1.5 s, and the first certificate 0.35 s more |
+| All nodes restart, and clients retry | 4,614 | 3,734, and 4,878 with a fault one second earlier | The first certificate comes after 1.2 s. Then 100,000 requests wait, and the cluster decides 42,000/s while 20,000/s arrive. |
+| A partition heals, and clients retry | 2,012 | 2,192 | Not traced. Without a backlog it is 900 ms. |
+| `voters-collude`, 10 nodes at 2,000 requests/s | 3,270 | 1,090 | |
+
+## Size
+
+Lines of `curlew-protocol` without tests and catch-up, and its constants: 9,361 and 87 in release 0.4.0, 11,709 and 97 before these entries, and 11,727 and 105 after them and the new windows.
+The pacemaker went from 976 to 866 lines, and had 767. The mempool has 1,457 more than in 0.4.0, for lanes. So the progress code is still a quarter larger than the release's.

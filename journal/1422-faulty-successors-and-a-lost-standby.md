@@ -27,13 +27,13 @@ Five stressed loads without attackers had as many term changes with 1.5 Δ as wi
 `kill-region` on 16 simulated nodes, five seeds: 604 to 636 ms. A silence timeout of 1.2 Δ with a poll at its deadline gave 570 to 616. But silence also moves forwards into the lanes, and a healthy cluster with `--steal-percent 38`
 went from a mean window of 552 to 610 ms. Neither was kept.
 
-Forwards now enter the lane only once f + 1 nodes complain. Before, each short pause of a proposer without a standby activated the lane of whichever node polled then. That costs a real failure time:
+A short pause of a proposer without a standby activates the lane of whichever node polls then. Waiting for other nodes' complaints costs a real failure more than it gains, and was built and removed:
 
 | Complaints needed | 16 nodes, mean of five seeds | 40 nodes | Healthy with `--steal-percent 60` |
 | --- | --- | --- | --- |
-| The node's own | 624 ms | 655 ms | 628 ms |
+| **The node's own** | 624 ms | 655 ms | 628 ms |
 | Two | 639 | 663 | Not run. Complaints last 1 s, so two separate pauses sufficed. |
-| **f + 1** | 668 | 678 | 608 |
+| f + 1 | 668 | 678 | 608 |
 
 ## A standby that stays down
 
@@ -56,7 +56,7 @@ The first two are 15 lines against attacks that the simulator lacks, so these ru
 
 ## The misses of entry 1221 now
 
-Simulated at Peak on 16 nodes of two cores, seed 1, with the new windows and client too.
+Simulated at Peak on 16 nodes of two cores, seed 1, with the new windows and client too, and while lanes waited for f + 1 complaints.
 
 | Case | Before, ms | Now | What remains |
 | --- | --- | --- | --- |

@@ -24,10 +24,6 @@ struct Election {
 }
 
 impl Election {
-    fn count_supporters(&self, now: Duration) -> usize {
-        (self.supporters.values().filter(|expiry| now < **expiry)).count()
-    }
-
     fn select_quorum(&self, quorum: usize) -> Option<Vec<TermVote>> {
         let votes = (self.votes.values())
             .filter(|vote| self.check_shares_at.is_none() || self.verified.contains(vote.node));
@@ -72,10 +68,6 @@ impl Elections {
         }
     }
 
-    pub fn count_supporters(&self, term: u64, now: Duration) -> usize {
-        (self.0.get(&term)).map_or(0, |election| election.count_supporters(now))
-    }
-
     pub fn add_vote(&mut self, context: &Context, vote: TermVote) {
         if let Some(election) = self.get_election(context, vote.term) {
             election.votes.entry(vote.node).or_insert(vote);
@@ -99,9 +91,13 @@ impl Elections {
     ) -> Option<TermVote> {
         let cluster = &context.cluster;
         let (term, election) = self.0.iter_mut().find(|(term, election)| {
+            let supporters = election
+                .supporters
+                .values()
+                .filter(|expiry| context.now < **expiry);
             !election.votes.contains_key(&context.node)
                 && ((own_terms.contains(&Some(**term))
-                    && election.count_supporters(context.now) > cluster.get_node_count() / 2)
+                    && supporters.count() > cluster.get_node_count() / 2)
                     || election.votes.len() > cluster.get_max_faulty_count())
         })?;
         let vote = TermVote::sign(cluster, *term, context.node, &*context.signer);

@@ -86,11 +86,8 @@ impl Pacemaker {
         self.complaint
     }
 
-    /// Returns whether an election for silence is under way. A short pause makes only a few nodes complain.
-    pub fn is_proposer_silent(&self, context: &Context) -> bool {
+    pub fn is_proposer_silent(&self) -> bool {
         self.complaint == Some(SILENCE_COMPLAINT)
-            && (self.elections).count_supporters(get_failover_term(context), context.now)
-                > context.cluster.get_max_faulty_count()
     }
 
     /// Returns whether certificates of the current term keep arriving.

@@ -416,13 +416,12 @@ impl StateMachine for Replica {
         self.collect_actions(&mut actions);
         let is_progressing =
             self.pacemaker.is_progressing(&self.context) || self.is_planned_term_starting();
-        let is_proposer_silent = self.pacemaker.is_proposer_silent(&self.context);
         (self.mempool).finish_event(
             &mut self.context,
             self.safety.get_chain(),
             &self.links,
             is_progressing,
-            is_proposer_silent,
+            self.pacemaker.is_proposer_silent(),
             self.dissemination.has_backlog(),
         );
         self.collect_actions(&mut actions);

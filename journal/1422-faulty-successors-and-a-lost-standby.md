@@ -69,3 +69,14 @@ Simulated at Peak on 16 nodes of two cores, seed 1, with the new windows and cli
 
 Lines of `curlew-protocol` without tests and catch-up, and its constants: 9,361 and 87 in release 0.4.0, 11,709 and 97 before these entries, and 11,727 and 105 after them and the new windows.
 The pacemaker went from 976 to 866 lines, and had 767. The mempool has 1,457 more than in 0.4.0, for lanes. So the progress code is still a quarter larger than the release's.
+
+## Real processes
+
+16 nodes at Peak on 32 vCPUs, with 300,000 prefixes and no link-time optimization. Seeds 1421 to 1423, alternately, with under 1.5% steal, no failed update and no violation. The later build has all other changes of that time too.
+
+| Window ms | `2451e659` | After | Aim |
+| --- | --- | --- | --- |
+| `kill-proposer` | 361; 389; 410 | 321; 354; 340 | 330 |
+| `kill-region` | 712; 671; 690 | 660; 669; 677 | 650 |
+
+Without a fault a second's p99 is 288 ms, and 350 with the proposer outside the best region.

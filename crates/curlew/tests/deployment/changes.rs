@@ -344,6 +344,17 @@ fn change_nothing_after_invalid_input() {
 }
 
 #[test]
+fn admit_20_million_routes_and_as_many_tombstones_by_default() {
+    let text = Deployment::assemble_with(PROGRAM, "").read_file("cluster.toml");
+    let file = curlew_types::ClusterFile::from_toml(&text).unwrap();
+    assert!(
+        file.max_entry_count >= 40_000_000,
+        "{}",
+        file.max_entry_count
+    );
+}
+
+#[test]
 fn issue_no_credential_in_dry_run() {
     let deployment = Deployment::assemble_with(PROGRAM, "");
     let command = "admin issue-credential new.pem --name new --dry-run --authority";

@@ -47,3 +47,9 @@ still came 270 and 450 ms into a split, after two more views. Only the exact opt
 - A region's cut seemed to end a working proposer's term. No node had complained, so we take it for placement. The check of N6 now counts complaints.
 - The first fuzzing ran without the seeds, and `replica` spent 48 million inputs before it found the separator of its parts. Those results were discarded.
 - The check of stale candidates passed on an origin that had never had a lease. The schedule now lets one expire, and 361 selections had such a candidate.
+
+## Result
+
+At `f557b3e9`, on 8 nodes and a busy machine, the schedules submitted 1.4 million updates and lost none. **One check failed:** a node answered `overloaded` once, within 190 ms of the start of a split.
+That is the known issue above, which the schedule of limits provokes with 40 refusals per second. It has failed so in two of four runs since the fix.
+The next attempt should release a refusal only at a view above the height that the node had signed when it refused.

@@ -50,4 +50,4 @@ The same runs, with the new windows and entry 1421, which took away much of the 
 
 Requests that need 6 to 12 s on a link still commit, since their transfer outlasts the terms.
 
-The variants are in the commit "Try signals of local delay, withdrawn complaints, and no complaints at all".
+The variants are in `3438a292`.

@@ -64,3 +64,28 @@ Forwarding again after a takeover was built and removed: from a distant region, 
 No Peak run failed an update or changed its term. One put 211 requests into lanes, and recovered.
 
 **Wrong guess:** that trimming the heap causes the tail. It causes most of a node's 5,000 page faults per second, but without it the p99 is the same, and a node has 140 MiB more.
+
+## On noisy hosts again
+
+`7b54c8f` also has keep-alives from the transport, the throttle of busy operators and the planned first term of an epoch. The last column ends with the steal of the proposer's machine.
+
+| Case | Tick; forward interval, ms | p50; p99 ms | Window ms | Failed updates | Term changes | Steal |
+| --- | --- | --- | --- | --- | --- | --- |
+| Bulk, 45 s. The rewrite took 14 s. | 19; 7 | | 1,258 outside its region | 0 | 0 | 7; 52; 11% |
+| `collude`, no subscribers | 19; 7 | 378; 2,353 | 2,951 | 0 | 2 | 14; 60; 33% |
+| An epoch change, no subscribers | 19; 7 | 245; 658 | 849, and 1,026 in a stall 17 s later | 0 | 0 | 12; 43; 13% |
+| A collection, no subscribers | 19; 7 | 264; 3,103 | 5,489 | 0 | 2 | 11; 56; 5% |
+| Peak | 19; 7 | 337; 2,088 | 2,398 | 0 | 2 | 9; 63; 11% |
+| | 30; 30 | 419; 2,214 | 2,544 | 0 | 2 | 13; 57; 37% |
+| | 30; 7 to 30 by slack | 279; 389 | 488 | 0 | 0 | 9; 43; 14% |
+| | 19; 7 | 343; 1,346 | 1,451 | 0 | 1 | 11; 56; 23% |
+| | 30; 30 | 280; 433 | 589 | 0 | 0 | 9; 57; 9% |
+| | 30; 7 to 30 by slack | 286; 629 | 741 | 0 | 0 | 11; 69; 19% |
+
+Such hosts still end an honest term in half of the runs, but the lanes then empty within 3 s, and no update fails.
+
+**The timers.** The simulator gives the tick of 19 ms a gain of 32 ms. No real run showed one, and it costs 17 cores. The hosts vary more than the settings, so the choice rests on cost.
+The tick is now 25 ms, the longest that allows 150,000 requests per second. Regions whose path is short forward every 22 ms, and the distant ones, which set the tail, every 7. By calculation that halves the proposer's messages.
+Clusters of under 48 nodes do not wait. When they did, for 1.5 ms more, that alone moved one simulator test with faulty proposers to 2,014 ms, and another to 2,068. Those promises have no margin.
+
+**Next:** the proposer's machine sets every request's latency, and a quarter of these machines are slow. The proposer could give its role to a standby whose polls are less late. That is not built.

@@ -80,7 +80,7 @@ pub const MIN_PLACEMENT_GAIN: Duration = multiply_delta(0.05);
 
 /// Lower bounds on the mean interval between proposals: see [`get_min_tick`].
 const MIN_TICK: Duration = multiply_delta(0.1);
-const TICK_PER_NODE: Duration = Duration::from_micros(160);
+const TICK_PER_NODE: Duration = Duration::from_micros(210);
 const TICK_PER_HOST_NODE: Duration = Duration::from_micros(375);
 /// Requests and proposals compete for a host's cores, so the tick is at least this long for each unit
 /// of cost that the host's nodes together handle per second, up to `MAX_LOAD_TICK`.
@@ -117,9 +117,12 @@ pub fn get_min_tick(cluster: &Cluster) -> Duration {
         .max(TICK_PER_HOST_NODE * count_host_nodes(cluster) as u32)
 }
 
-/// Returns the interval between a node's forwards.
-pub fn get_forward_interval(cluster: &Cluster) -> Duration {
-    FORWARD_INTERVAL_PER_NODE * cluster.get_node_count() as u32
+/// Returns the interval between the forwards of a node whose requests can wait for `slack` without adding to
+/// the tail latency. That spares the proposer messages, which matters only in a cluster too large for `MIN_TICK`.
+pub fn get_forward_interval(cluster: &Cluster, slack: Duration) -> Duration {
+    let node_count = cluster.get_node_count() as u32;
+    let max_wait = (TICK_PER_NODE * node_count).saturating_sub(MIN_TICK);
+    FORWARD_INTERVAL_PER_NODE * node_count + slack.min(max_wait)
 }
 
 /// Returns the interval between a node's reports to the proposer.
@@ -153,4 +156,24 @@ pub fn get_repair_rate(cluster: &Cluster) -> usize {
 /// Returns the bytes that one nack names: what its sender may nack until the next one.
 pub fn get_nack_bytes(cluster: &Cluster) -> usize {
     (get_repair_rate(cluster) as f64 * RETRY_TIMEOUT.as_secs_f64()) as usize
+}
+
+#[cfg(test)]
+mod tests {
+    use curlew_types::genesis::{Spec, generate_cluster};
+
+    use super::*;
+    use crate::test_requests::build_context;
+
+    #[test]
+    fn spend_slack_on_fewer_forwards_only_in_large_cluster() {
+        for (node_count, slack_ms, expected_ms) in
+            [(120, 0, 7), (120, 5, 12), (120, 80, 22), (16, 80, 0)]
+        {
+            let generated = generate_cluster(&Spec::new(node_count), &mut build_context(0).rng);
+            let slack = Duration::from_millis(slack_ms);
+            let interval = get_forward_interval(&generated.unwrap().cluster, slack);
+            assert_eq!(interval.as_millis(), expected_ms);
+        }
+    }
 }

@@ -125,6 +125,11 @@ impl Mempool {
         self.lanes.get_closed_lanes()
     }
 
+    /// Sets how long this node's requests can wait without adding to the tail latency.
+    pub fn set_slack(&mut self, slack: Duration) {
+        self.forwarder.set_slack(slack);
+    }
+
     pub fn get_load(&self) -> Load {
         self.service_rate.get_load()
     }

@@ -41,7 +41,7 @@ pub(crate) struct Placement {
     node: NodeIndex,
     round_trips_ms: Vec<Option<u16>>,
     model: LatencyModel,
-    /// With this node as proposer, how much sooner each region's requests commit than the slowest region's.
+    /// With the current proposer, how much sooner each region's requests commit than the slowest region's.
     slacks: Vec<Duration>,
     preferred_term: Option<u64>,
     /// The current term replaced the previous one to lower the latency, not after a failure.
@@ -90,7 +90,7 @@ impl Placement {
         self.preferred_term
     }
 
-    /// Returns how long a request from `ingress` can wait here without adding to the tail latency.
+    /// Returns how long a request from `ingress` can wait without adding to the tail latency.
     pub fn get_slack(&self, ingress: NodeIndex) -> Duration {
         self.slacks[self.cluster.get_region(ingress)]
     }
@@ -134,9 +134,8 @@ impl Placement {
         self.next_evaluation_at = now + HEARTBEAT_INTERVAL / 2;
         self.round_trips_ms = links.measure_round_trips_ms();
         self.update_model(links);
-        self.slacks = self
-            .model
-            .compute_slacks(self.cluster.get_region(self.node));
+        let proposer = context.get_proposer().unwrap_or(self.node);
+        self.slacks = self.model.compute_slacks(self.cluster.get_region(proposer));
         // Just after a failure, the next random proposer is more likely to be faulty than usual.
         let has_recent_failure = self.failures.iter().any(|failure| {
             failure.event_count > 0 && now < failure.last_event_at + EXCLUSION_INTERVAL

@@ -232,6 +232,7 @@ impl Replica {
         if is_poll_due {
             self.next_poll_at = now + POLL_INTERVAL;
             self.poll_components();
+            (self.mempool).set_slack(self.pacemaker.get_slack(self.context.node));
         }
         self.poll_takeover();
         self.poll_proposer();

@@ -89,3 +89,22 @@ fn answer_admitted_requests_in_time_with_half_of_the_cores() {
 fn answer_admitted_requests_in_time_on_overloaded_links() {
     check_admitted_latency("healthy --nodes 4 --rate 1500 --link-mbit-s 0.5 --gateways");
 }
+
+/// Such hosts delay some forwards beyond any timeout, so single seeds vary.
+#[test]
+fn use_lanes_rarely_after_step_in_load_on_hosts_with_steal() -> Result<()> {
+    let (mut request_count, mut lane_request_count) = (0, 0);
+    for seed in 1..=12 {
+        let report = simulate_load(&format!(
+            "healthy --nodes 8 --rate 4000 --cores 1 --steal-percent 60 --duration-s 4 --seed {seed}"
+        ))?;
+        assert_eq!(report.total.failed_count, 0);
+        request_count += report.total.request_count as u64;
+        lane_request_count += report.total.announced_request_count;
+    }
+    assert!(
+        lane_request_count * 200 < request_count,
+        "lane_request_count is {lane_request_count} of {request_count}"
+    );
+    Ok(())
+}

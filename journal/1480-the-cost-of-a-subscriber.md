@@ -47,3 +47,4 @@ They also checked too little. After a gap in the deltas they skipped the table t
 
 So a host needs about 30 s of processor time to receive the rewrite, and nearly as much to send it, beside three nodes that commit it. With relays on their own machines, a node needs 3.2 Gbit/s to keep them current.
 On one shared machine, 334 subscribers of one node were all current again 1 to 2 s after a rewrite. A follower without a table no longer assembles deltas, which are megabytes when merged. That cut its copies from 23 to 16% of its time there, but its total by only 2%.
+With that, on hosts with 7 to 14% steal, 98% of the subscribers were current 22 s after the rewrite.

@@ -26,3 +26,21 @@ In a further run, the sending thread ran for 9.1 s and waited for a processor fo
 
 With the limit, `tree` often found a lower relay at the node. A relay had skipped the views that arrived while it stored its first table, so its deltas had a gap until its next view, and that ended the transfers below it.
 It now starts forwarding at its newest view. Runs in which a relay left its upstream: 3 of 4 before, and 0 of 4 after.
+
+## On an idle machine
+
+Three runs of `48079385` on 32 EPYC cores, with at most 0.2% steal. The earlier figures are those of 1302 and 1102, not of alternating runs.
+
+| | Before | After | Target |
+| --- | --- | --- | --- |
+| A relay's cores | 0.29 to 0.32 | 0.185 to 0.196: a miss | 0.15 |
+| With a kernel table | 0.52 to 0.62, as a sum | 0.461 to 0.475: a miss | 0.35 |
+| From a view to the first relay, p50; p99 | About 4; 15 ms, in one run on a shared machine | 22.6 to 23.7; 39 to 40 ms | |
+| Each further level, p50 | 1.9 to 2.6 ms | 2.6 to 4.5 ms | 5 ms |
+| 334 transfers from one of 8 nodes under the Batched load; the commit p99 meanwhile | | 4 to 5 s; 101 to 102% | 15 s; 120% |
+
+**Wrong guess:** that 33 views/s would cost the 0.13 to 0.14 cores that 1302 measured at 30. I did not find the cause of the difference. The relay still receives and merges 100 deltas per second, and the kernel's benchmark ran beside it.
+With a kernel table, 56% of the writing thread is Linux, and half of the rest is cache misses in the table and in the mirror of the routes.
+
+**Not measured there:** the first load. It started just after a namespace with 2 million routes had ended, and printed nothing within 45 s in all three runs. An earlier set of six such runs also timed out.
+Probably Linux holds its routing lock while it destroys that namespace. I did not confirm that.

@@ -5,7 +5,7 @@ And clients of nodes that drop some requests waited 3.3 s (entry 1201).
 
 ## What the copies cost
 
-We counted each transmission by its cause in the simulator, and switched the causes off. One seed each, at `2451e65`. Cells are receipts per second; p99 in ms.
+We counted each transmission by its cause in the simulator, and switched the causes off. One seed each, at `2451e65`, with a script that `982519d7` keeps. Cells are receipts per second; p99 in ms.
 
 | Load | As it was | No hedges | Also no moves and no probes | Most frequent causes |
 | --- | --- | --- | --- | --- |

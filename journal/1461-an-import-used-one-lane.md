@@ -39,3 +39,5 @@ take a burst no faster. A largest window of 256 gained nothing, and cost 70 to 8
 
 - **Import:** the window of 256,000 updates, at a latency of 400 ms. A larger one exceeds the aim for memory, since a planned change takes 160 bytes.
 - **Reroutes:** an import first downloads the table, for 0.7 s. Only that shows whether `max_entry_count` allows the file, and which entries have versions from the future. Without the download, three round trips of a lane remain.
+
+**None of the final times has been measured on an idle machine.** The switches of these runs are in `982519d7`.

@@ -27,3 +27,5 @@ One run each. Steal raises every figure.
 a client with 20 requests per second cannot share a write, a read or the four calls for its height file among requests.
 
 **One change was kept.** In a stall, the dispatcher's sweep of late requests was a tenth of the clients' time, in hash lookups and cache misses. It now tests one bit mask per request. That was not measured again.
+
+The switches and the script are in `982519d7`.

@@ -90,6 +90,8 @@ Windows in ms at Peak on 16 nodes, on new seeds, with the steal time in parenthe
 The planned term brings the first view about 150 ms forward. **Its gain in the window is not shown on this machine,** where the windows follow the steal time, and the only calm `epoch` run was without it.
 Forwards also drained the backlog more slowly than lanes did there, at about 3,000 requests per 100 ms against up to 6,500, since the proposer verifies them first.
 
+Three more `epoch` runs of `cfadc948` shared their machine with other work, and decide nothing. Two had a p99 of 0.8 to 3 s before the change, and windows of 2,826 and 1,401 ms. The third, without idle time, failed 288,119 updates.
+
 With 120 real nodes and 11 to 12% steal, `a127e947` had a window of 849 ms for an epoch change, and used no lane. [Before](1165-failover-and-load-at-full-size.md) it was 2,212, with many other changes in between.
 
 **What remains.** Of the 0.5 to 0.6 s until the first view, about 0.45 s are trips across the network. The rest of the window is the backlog, which only spare processor time shortens.

@@ -221,8 +221,9 @@ impl Disk for FileDisk {
     }
 
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
-        let path = self.get_path(from);
-        add_context(fs::rename(&path, self.get_path(to)), "rename", &path)
+        let path = self.get_path(to);
+        let result = fs::rename(self.get_path(from), &path);
+        add_context(result, &format!("rename {from} to"), &path)
     }
 
     fn remove_file(&self, name: &str) -> io::Result<()> {

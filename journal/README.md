@@ -292,7 +292,8 @@ The [manual](../README.md#manual) describes the present, and the status says wha
 | [1160](1160-where-the-time-goes.md) | Where the time goes at full size | Measurement |
 | [1164](1164-peak-on-one-machine-with-lanes.md) | Peak on one machine was slower with lanes | Measurement |
 | [1165](1165-failover-and-load-at-full-size.md) | Failover and load at full size | Measurement |
-| [1166](1166-the-cost-of-lanes-at-full-size.md) | The cost of lanes at full size | Measurement |
+| [1166](1166-the-cost-of-lanes-at-full-size.md) | Why a healthy cluster collapsed at full size | In use |
+| [1167](1167-the-long-run-at-full-size.md) | Faults at full size, and a power loss | Measurement |
 
 ## Simulator, testnet and replay
 

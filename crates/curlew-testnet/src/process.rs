@@ -54,7 +54,7 @@ impl NodeLaunch {
             command.args(["taskset", "--cpu-list", &cpus.join(",")]);
         }
         command
-            .args(["nice", "-n", NODE_NICENESS, "--"])
+            .args(["nice", "-n", &std::env::var("X_NICE").unwrap_or(NODE_NICENESS.into()), "--"])
             .arg(&self.program)
             .args(&self.arguments);
         command

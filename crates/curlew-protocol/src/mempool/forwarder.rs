@@ -17,7 +17,7 @@ use crate::context::Context;
 use crate::hold_timer::HoldTimer;
 use crate::message::{BatchBody, Message};
 use crate::tuning::{
-    DECISION_TIMEOUT, EFFICIENT_BATCH_BYTES, HOLD_INTERVAL, LAG_TIMEOUT, REPAIR_TIMEOUT,
+    DECISION_TIMEOUT, EFFICIENT_BATCH_BYTES, HOLD_INTERVAL, LAG_TIMEOUT,
     get_forward_interval,
 };
 
@@ -89,7 +89,7 @@ impl Forwarder {
         if self.get_deadline().is_none_or(|time| context.now < time) {
             return Vec::new();
         }
-        self.next_forward_at = context.now + get_forward_interval(&context.cluster);
+        self.next_forward_at = context.now + get_forward_interval(&context.cluster) * crate::read_switch!("X_FORWARD_PERCENT", 100) as u32 / 100;
         self.queued.retain(|request| tracker.contains(request));
         // A lane spreads an epoch's backlog during its first election, but needs links to do so.
         let Some(proposer) = context.get_proposer() else {
@@ -161,7 +161,7 @@ impl Forwarder {
         min_delay: Duration,
     ) -> Vec<Request> {
         let (mut late, now) = (Vec::new(), context.now);
-        let margin = context.scale_timeout(REPAIR_TIMEOUT);
+        let margin = context.scale_timeout(Duration::from_millis(crate::read_switch!("X_MARGIN_MS", 50)));
         let decision_timeout = context.scale_timeout(DECISION_TIMEOUT);
         let proposal_timeout = self.delay.min(decision_timeout).max(min_delay) + margin;
         let decision_timeout =

@@ -20,6 +20,7 @@ pub(super) struct Reporter {
     is_proposer_report_due: bool,
     next_proposer_report_at: Duration,
     is_broadcast_due: bool,
+    pub is_requested: bool,
     next_broadcast_at: Duration,
 }
 
@@ -65,7 +66,14 @@ impl Reporter {
             (self.changed, self.is_broadcast_due) = (NodeSet::default(), false);
             self.next_broadcast_at =
                 now + stretch_interval(get_report_interval(&context.cluster), is_delayed);
-            to = context.get_other_nodes();
+            let delay = Duration::from_millis(crate::read_switch!("X_LAZY_MS", 0));
+            let is_late = |lane: &Lane| (lane.iter_unsettled().next()).is_some_and(|entry| now >= entry.received_at + delay);
+            if delay.is_zero() || std::mem::take(&mut self.is_requested) || lanes.iter().any(is_late) {
+                to = context.get_other_nodes();
+            } else {
+                to |= report.lanes & context.get_other_nodes();
+                self.is_broadcast_due = lanes.iter().any(|lane| lane.iter_unsettled().next().is_some());
+            }
         }
         if !report.lanes.is_empty() {
             context.outbox.multicast(to, Message::LaneReport(report));

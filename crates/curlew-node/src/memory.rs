@@ -19,6 +19,9 @@ const MIN_TRIM_BYTES: u32 = 24 << 20;
 pub(crate) fn start_memory_release() {
     static START: Once = Once::new();
     START.call_once(|| {
+        if std::env::var("X_NO_TRIM").is_ok() {
+            return;
+        }
         configure_allocator();
         thread::spawn(|| {
             loop {

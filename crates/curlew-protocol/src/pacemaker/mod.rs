@@ -241,6 +241,8 @@ impl Pacemaker {
             Some("the proposer is stopping")
         } else if observations.lost_nodes.contains(proposer) {
             Some("the proposer has lost its disk")
+        } else if crate::read_switch!("X_NO_COMPLAINTS", 0) == 1 && self.progress_at.is_some() {
+            None
         } else if links.get_stalled_peers().contains(proposer)
             && links.get_voting_peers().len() + 1 >= context.cluster.get_quorum()
         {

@@ -603,6 +603,10 @@ impl Dispatcher {
     fn hedge_request(&mut self, tag: Tag, is_oldest: bool, now: Instant) -> Option<()> {
         let (pending, started_at) = (&self.requests.requests[&tag], self.set.started_at);
         let (cost, elapsed) = (pending.request.get_cost(), now - started_at);
+        static IS_OFF: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("X_NO_HEDGES").is_ok());
+        if *IS_OFF {
+            return None;
+        }
         // On a slow link, one copy per transfer is free.
         let may_be_free = is_oldest
             && !(self.hedge_budget.free_copy_at)

@@ -13,14 +13,14 @@ use crate::misbehavior::{Misbehavior, check_format};
 use crate::tuning::MAX_BATCH_BYTES;
 
 impl Mempool {
-    /// A busy source leaves a part of the proposer's window to the others.
+    /// A busy source leaves half of the proposer's window to the others.
     fn must_wait(&self, context: &Context, source: NodeIndex) -> bool {
         let queued_bytes = self.queue.get_byte_count() + self.verifier.get_queue_bytes();
         self.throttle.is_blocked(source, context.now)
             || (self.throttle.is_busy(source, context.now)
                 && self
                     .proposal_queue
-                    .is_window_nearly_full(self.get_load(), queued_bytes))
+                    .is_window_half_full(self.get_load(), queued_bytes))
     }
 
     pub(super) fn handle_forward(&mut self, context: &Context, sender: NodeIndex, body: BatchBody) {

@@ -309,7 +309,7 @@ impl Mempool {
         if self.writer.is_congested(context) {
             self.service_rate.record_congestion(now);
         }
-        self.service_rate.poll(now);
+        (self.service_rate).poll(self.throttle.has_busy_source(now), now);
         self.poll_lanes(context, chain, links);
         self.poll_forwards(context, chain, links, has_quorum);
         (self.proposal_queue.tracker).look_up_unproposed(chain, now, |_| false);

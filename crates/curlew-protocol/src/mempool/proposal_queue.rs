@@ -75,8 +75,8 @@ impl ProposalQueue {
         }
     }
 
-    pub(super) fn is_window_nearly_full(&self, load: Load, queued_bytes: usize) -> bool {
-        self.undecided_bytes + queued_bytes > compute_window_bytes(load) * 3 / 4
+    pub(super) fn is_window_half_full(&self, load: Load, queued_bytes: usize) -> bool {
+        self.undecided_bytes + queued_bytes > compute_window_bytes(load) / 2
     }
 
     pub(super) fn is_stalled(&self, context: &Context) -> bool {

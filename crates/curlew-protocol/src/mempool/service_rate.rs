@@ -82,7 +82,8 @@ impl ServiceRate {
         }
     }
 
-    pub fn poll(&mut self, now: Duration) {
+    /// A node that `is_flooded` has no headroom, since the flood would take it.
+    pub fn poll(&mut self, is_flooded: bool, now: Duration) {
         self.set_busy(self.is_busy, now);
         let assumed_s = IDLE_WEIGHT * self.idle_s + f64::EPSILON;
         let measured =
@@ -94,9 +95,10 @@ impl ServiceRate {
             MIN_BYTES_PER_SECOND * doubling_count.exp2(),
         );
         let actual = self.byte_count / (self.busy_s + self.idle_s + f64::EPSILON);
+        let max_headroom = if is_flooded { 1.0 } else { MAX_HEADROOM };
         self.load = Load {
             bytes_per_second,
-            headroom: (bytes_per_second / actual).clamp(1.0, MAX_HEADROOM),
+            headroom: (bytes_per_second / actual).clamp(1.0, max_headroom),
         };
         let elapsed = now - std::mem::replace(&mut self.polled_at, now);
         let decay = (-elapsed.div_duration_f64(AVERAGING_INTERVAL)).exp();
@@ -124,7 +126,7 @@ mod tests {
             rate.set_busy(true, now);
             rate.set_busy(false, now + STEP.mul_f64(utilization));
             rate.record_verification(bytes_per_second / 40);
-            rate.poll(now + STEP);
+            rate.poll(false, now + STEP);
         }
         rate.get_load()
     }

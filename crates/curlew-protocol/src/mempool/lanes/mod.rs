@@ -483,18 +483,14 @@ impl Lanes {
     }
 
     pub fn record_adoption(&mut self, context: &Context, decided_height: Height) {
-        let (mut byte_count, now) = (0, context.now);
         if decided_height.term == context.get_term() {
-            self.first_adoption_at.get_or_insert(now);
+            self.first_adoption_at.get_or_insert(context.now);
         }
         self.update_stages(|entry| match entry.stage {
-            Stage::Proposed(height) if height <= decided_height => {
-                byte_count += entry.byte_count;
-                Stage::Settled
-            }
+            Stage::Proposed(height) if height <= decided_height => Stage::Settled,
             stage => stage,
         });
-        self.scheduler.record_decision(byte_count);
+        self.scheduler.wake();
     }
 
     /// `find_stage` looks up a batch's requests.
@@ -521,7 +517,7 @@ impl Lanes {
             }
             lane.look_up_requests(context, store, &find_stage);
         }
-        self.scheduler.poll(context, &self.lanes, load);
+        self.scheduler.poll(&self.lanes, load);
         if self.lags_by(context, LAG_TIMEOUT) {
             self.reporter.repeat_stale_report(context);
         }

@@ -1,8 +1,8 @@
 //! Chooses the lane batch to verify next.
 //!
-//! A verified batch is reported, and a reported one must be decided in time. So a node verifies no
-//! more than one window ahead of the decisions, in a fair order of the lanes. A lane within an equal share of
-//! the window never waits, so a slow proposer cannot throttle it.
+//! A verified batch is reported, and a reported one must be decided in time. So a saturated node verifies
+//! of each lane only an equal share of its window ahead of the decisions. That share does not depend on
+//! the proposer, so a slow one cannot throttle a lane.
 
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ use crate::context::Context;
 use crate::mempool::throttle::Throttle;
 use crate::mempool::{BatchStore, Load};
 use crate::message::BatchBody;
-use crate::tuning::{DECISION_TIMEOUT, LAG_TIMEOUT};
+use crate::tuning::LAG_TIMEOUT;
 
 pub(super) struct Scheduler {
     /// Holds each lane once, and orders them by the bytes that have been verified.
@@ -22,7 +22,6 @@ pub(super) struct Scheduler {
     /// A lane may have a batch to verify.
     is_due: bool,
     load: Load,
-    unsettled_bytes: usize,
     /// When a quorum reported the oldest unsettled batch.
     oldest_reported_at: Option<Duration>,
 }
@@ -37,7 +36,6 @@ impl Scheduler {
             queue,
             is_due: false,
             load: Load::default(),
-            unsettled_bytes: 0,
             oldest_reported_at: None,
         }
     }
@@ -45,11 +43,6 @@ impl Scheduler {
     /// Records a change that may have made a batch eligible.
     pub fn wake(&mut self) {
         self.is_due = true;
-    }
-
-    pub fn record_decision(&mut self, byte_count: usize) {
-        self.unsettled_bytes = self.unsettled_bytes.saturating_sub(byte_count);
-        self.wake();
     }
 
     /// Returns whether a batch that a quorum reported `timeout` ago was unsettled at the last poll.
@@ -62,18 +55,10 @@ impl Scheduler {
         self.load.is_saturated() && self.lags_by(context, LAG_TIMEOUT)
     }
 
-    pub fn poll(&mut self, context: &Context, lanes: &[Lane], load: Load) {
+    pub fn poll(&mut self, lanes: &[Lane], load: Load) {
         self.load = load;
         let entries = lanes.iter().flat_map(Lane::iter_unsettled);
-        self.oldest_reported_at = entries.clone().filter_map(|entry| entry.reported_at).min();
-        // A batch that a faulty owner has given to few nodes never settles.
-        self.unsettled_bytes = entries
-            .filter(|entry| {
-                entry.reported_at.is_some()
-                    || !context.has_expired(entry.received_at, DECISION_TIMEOUT)
-            })
-            .map(|entry| entry.byte_count)
-            .sum();
+        self.oldest_reported_at = entries.filter_map(|entry| entry.reported_at).min();
         self.wake();
     }
 
@@ -89,12 +74,12 @@ impl Scheduler {
             return None;
         }
         let quorum = context.cluster.get_quorum();
-        let window_bytes = self.load.get_window_bytes();
+        let share_bytes = self.load.get_window_bytes() / lanes.len();
         // With the faulty nodes' reports, `quorum - f` can be a quorum for another node, which times the batch.
-        let min_holder_count = match self.is_overloaded(context) {
-            true => quorum,
-            false if self.unsettled_bytes < window_bytes => 0,
-            false => quorum - context.cluster.get_max_faulty_count(),
+        let min_holder_count = match self.load.is_saturated() {
+            false => 0,
+            true if self.lags_by(context, LAG_TIMEOUT) => quorum,
+            true => quorum - context.cluster.get_max_faulty_count(),
         };
         let mut id = None;
         let popped = self.queue.pop_item_if(|owner| {
@@ -106,7 +91,7 @@ impl Scheduler {
                 .filter(|entry| {
                     entry.holders.len() >= min_holder_count
                         || lane.count_unsettled_bytes(..entry.header.position) == 0
-                        || lane.count_unsettled_bytes(..) <= window_bytes / lanes.len()
+                        || lane.count_unsettled_bytes(..) <= share_bytes
                 })
                 .map(|entry| entry.header.batch_id);
             id.is_some()
@@ -116,7 +101,6 @@ impl Scheduler {
         self.queue.push_item(owner, 0, 0, ());
         let body = store.start_verification(&id?)?;
         self.queue.charge_flow(owner, body.get_byte_count() as u64);
-        self.unsettled_bytes += body.get_byte_count();
         Some((owner, body))
     }
 }

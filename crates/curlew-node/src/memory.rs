@@ -22,7 +22,7 @@ pub(crate) fn start_memory_release() {
         configure_allocator();
         thread::spawn(|| {
             loop {
-                thread::sleep(TRIM_INTERVAL);
+                thread::sleep(Duration::from_secs(curlew_protocol::read_switch!("X_TRIM_S", TRIM_INTERVAL.as_secs())));
                 curlew_table::release_idle_memory();
                 trim_heaps();
             }

@@ -154,7 +154,7 @@ impl Forwarder {
         let (mut late, now) = (Vec::new(), context.now);
         let copy_count = tracker.get_request_count() * context.cluster.get_node_count();
         let margin = REPAIR_TIMEOUT + TIMEOUT_PER_REQUEST_AND_NODE * copy_count as u32;
-        let max_timeout = context.scale_timeout(DECISION_TIMEOUT);
+        let max_timeout = context.scale_timeout(Duration::from_millis(crate::read_switch!("X_TIMEOUT_MS", DECISION_TIMEOUT.as_millis() as u64)));
         let proposal_timeout = (min_delay + context.scale_timeout(margin)).min(max_timeout);
         let decision_timeout =
             max_timeout.max(proposal_timeout + context.scale_timeout(LAG_TIMEOUT));

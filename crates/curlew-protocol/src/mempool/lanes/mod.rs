@@ -85,6 +85,11 @@ impl Lanes {
         &self.lanes[usize::from(owner)]
     }
 
+    fn count_active_lanes(&self) -> u32 {
+        let is_active = |lane: &&Lane| lane.iter_unsettled().next().is_some();
+        self.lanes.iter().filter(is_active).count() as u32
+    }
+
     pub fn get_awaited_height(&self) -> Option<Height> {
         self.awaited_height
     }

@@ -186,7 +186,7 @@ impl LaneWriter {
         }
         self.next_batch_at = context.now
             + stretch_interval(
-                get_batch_interval(&context.cluster),
+                get_batch_interval(&context.cluster).max(Duration::from_micros(crate::read_switch!("X_LANE_US", 0)) * lanes.count_active_lanes()),
                 self.is_delayed(context) || lanes.lags_by(context, LAG_TIMEOUT),
             );
         self.record_acknowledgments(context, lanes.get_lane(context.node));

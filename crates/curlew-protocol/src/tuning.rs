@@ -14,6 +14,17 @@ const fn multiply_delta(factor: f64) -> Duration {
     Duration::from_micros((DELTA.as_micros() as f64 * factor) as u64)
 }
 
+/// An experiment's parameter, from the environment.
+#[macro_export]
+macro_rules! read_switch {
+    ($name:literal, $default:expr) => {{
+        static VALUE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
+            std::env::var($name).map_or($default, |text| text.parse().unwrap())
+        });
+        *VALUE
+    }};
+}
+
 /// Resolution of the timers that are not on the commit path.
 pub const POLL_INTERVAL: Duration = multiply_delta(0.25);
 
@@ -113,13 +124,13 @@ const REPAIR_BYTES_PER_SECOND: usize = 8 << 20;
 /// Returns the shortest mean interval between proposals. Each costs every node a signature and an
 /// fsync, and the nodes of one host share its cores and disk (`journal/104-tick-per-host.md`).
 pub fn get_min_tick(cluster: &Cluster) -> Duration {
-    (MIN_TICK.max(TICK_PER_NODE * cluster.get_node_count() as u32))
+    (MIN_TICK.max(Duration::from_micros(crate::read_switch!("X_TICK_US", TICK_PER_NODE.as_micros() as u64)) * cluster.get_node_count() as u32))
         .max(TICK_PER_HOST_NODE * count_host_nodes(cluster) as u32)
 }
 
 /// Returns the interval between a node's forwards.
 pub fn get_forward_interval(cluster: &Cluster) -> Duration {
-    FORWARD_INTERVAL_PER_NODE * cluster.get_node_count() as u32
+    Duration::from_micros(crate::read_switch!("X_FORWARD_US", FORWARD_INTERVAL_PER_NODE.as_micros() as u64)) * cluster.get_node_count() as u32
 }
 
 /// Returns the interval between a node's reports to the proposer.

@@ -37,6 +37,7 @@ pub(super) struct Forwarder {
     /// Admitted requests that wait for `next_forward_at`.
     queued: Vec<Request>,
     next_forward_at: Duration,
+    pub slack: Duration,
     /// The forwards that the chain lacks.
     unproposed: VecDeque<Forward>,
     proposed: VecDeque<Forward>,
@@ -55,6 +56,7 @@ impl Forwarder {
         Self {
             queued: Vec::new(),
             next_forward_at: Duration::ZERO,
+            slack: Duration::ZERO,
             unproposed: VecDeque::new(),
             proposed: VecDeque::new(),
             small: RecentSum::new(HOLD_INTERVAL),
@@ -86,7 +88,7 @@ impl Forwarder {
         if self.get_deadline().is_none_or(|time| context.now < time) {
             return Vec::new();
         }
-        self.next_forward_at = context.now + get_forward_interval(&context.cluster);
+        self.next_forward_at = context.now + (self.slack * crate::read_switch!("X_SLACK_PERCENT", 0) as u32 / 100).min(crate::tuning::get_lane_interval(&context.cluster)).max(get_forward_interval(&context.cluster));
         self.queued.retain(|request| tracker.contains(request));
         // A lane spreads an epoch's backlog during its first election, but needs links to do so.
         let Some(proposer) = context.get_proposer() else {

@@ -125,6 +125,10 @@ impl Mempool {
         self.lanes.get_closed_lanes()
     }
 
+    pub fn set_slack(&mut self, slack: Duration) {
+        self.forwarder.slack = slack;
+    }
+
     pub fn get_load(&self) -> Load {
         self.service_rate.get_load()
     }

@@ -136,7 +136,7 @@ impl Placement {
         self.update_model(links);
         self.slacks = self
             .model
-            .compute_slacks(self.cluster.get_region(self.node));
+            .compute_slacks(self.cluster.get_region(context.get_proposer().unwrap_or(self.node)));
         // Just after a failure, the next random proposer is more likely to be faulty than usual.
         let has_recent_failure = self.failures.iter().any(|failure| {
             failure.event_count > 0 && now < failure.last_event_at + EXCLUSION_INTERVAL

@@ -416,6 +416,7 @@ impl StateMachine for Replica {
         self.collect_actions(&mut actions);
         let is_progressing =
             self.pacemaker.is_progressing(&self.context) || self.is_planned_term_starting();
+        self.mempool.set_slack(self.pacemaker.get_slack(self.context.node));
         (self.mempool).finish_event(
             &mut self.context,
             self.safety.get_chain(),

@@ -228,6 +228,10 @@ impl Simulator {
             let status = running.machine.get_status();
             queues.inbox.set_proposer(status.proposer);
             running.admission.set_load(status.load);
+            if curlew_protocol::tuning::knob("DUMP", 0.0) > 0.0 && now.as_millis() > 14000 {
+                let d = queues.processor.dump();
+                eprintln!("{:.2} n{index} p{:?} inbox {}k api {} adm {} ver {} win {} permits {} pend {} {:?} {:?}", now.as_secs_f64() - 14.0, status.proposer, queues.inbox.get_total_queued_bytes() >> 10, d[2], d[5], d[6], running.admission.get_window() / 11, running.permits.len(), status.pending_request_count, status.load, status.complaint);
+            }
             let peers @ [stream, bulk] = [Priority::Stream, Priority::Bulk].map(|priority| {
                 (queues.send_queues.iter())
                     .filter_map(|(peer, queue)| queue.is_congested(priority, now).then_some(*peer))

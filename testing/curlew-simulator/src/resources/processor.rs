@@ -41,6 +41,14 @@ const POOLS: [(usize, f64); 8] = [
     (3, 335.0),
 ];
 
+static KPOOLS: std::sync::LazyLock<[(usize, f64); 8]> = std::sync::LazyLock::new(|| {
+    use curlew_protocol::tuning::knob;
+    let mut pools = POOLS;
+    pools[6].1 = knob("WV", 1024.0);
+    for i in [2, 3, 4, 5] { pools[i].1 = knob("WA", 335.0); }
+    pools
+});
+
 struct Work<T> {
     remaining_s: f64,
     /// The most cores that it can use.
@@ -74,12 +82,16 @@ impl<T> Processor<T> {
         });
     }
 
+    pub fn dump(&self) -> Vec<u32> {
+        self.queues.iter().map(|q| (q.iter().map(|w| w.remaining_s).sum::<f64>() * 1000.0) as u32).collect()
+    }
+
     pub fn is_idle(&self, pool: Pool) -> bool {
         self.queues[pool as usize].is_empty()
     }
 
     fn iter_running(&mut self) -> impl Iterator<Item = (&mut Work<T>, f64)> {
-        (self.queues.iter_mut().zip(POOLS)).flat_map(|(queue, (thread_count, weight))| {
+        (self.queues.iter_mut().zip(*KPOOLS)).flat_map(|(queue, (thread_count, weight))| {
             (queue.iter_mut().take(thread_count)).map(move |work| {
                 let weight = weight * work.parallelism;
                 (work, weight)

@@ -258,7 +258,13 @@ impl Simulator {
             Event::Message { from, .. } => Some(from),
             _ => None,
         };
+        let is_dump = curlew_protocol::tuning::knob("EV", 0.0) > 0.0 && self.now.as_millis() > 14000;
+        let kind = is_dump.then(|| match &event {
+            Event::Message { bytes, .. } => (format!("{:?}", curlew_protocol::message::Message::decode(bytes).map(|m| std::mem::discriminant(&m)).ok()), bytes.len()),
+            Event::Timer => ("Timer".into(), 0), Event::Submit(_) => ("Submit".into(), 0), Event::Verified(_) => ("Verified".into(), 0), _ => ("Other".into(), 0),
+        });
         let (result, cost) = costs::measure_cost(|| self.handle_event(index, event));
+        if let Some((kind, len)) = kind { eprintln!("EV {} {index} {kind} {} {len}", self.now.as_secs() - 14, cost.elapsed_time.as_micros()); }
         let Some(output) = result? else {
             return Ok(());
         };

@@ -9,14 +9,10 @@ use std::time::Duration;
 
 use curlew_types::{DELTA, OperatorId};
 
-use crate::tuning::TARGET_LATENCY;
+use crate::tuning::{TARGET_LATENCY, knob};
 
 /// 72,000 requests of one update.
 const MAX_WINDOW: usize = 792_000;
-
-/// The minimums of all nodes' windows together: 1.8 s of the peak. They keep a slow proposer, or a
-/// change of proposer, from throttling the load.
-const MIN_CLUSTER_WINDOW: f64 = 396_000.0;
 
 /// From about this cost on, a request is too large for a forward. A lane takes twice as long, so its decision counts twice.
 const LANE_COST: usize = 1_000;
@@ -24,12 +20,7 @@ const LANE_COST: usize = 1_000;
 /// What the protocol tells the admission control.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Load {
-    /// One after a quorum has reported a batch of this node's lane late. It then falls to zero.
-    pub congestion: f64,
-    /// The size of the requests that this node has recently answered.
-    pub receipt_bytes_per_second: usize,
-    /// The same for the whole cluster.
-    pub decided_bytes_per_second: usize,
+    pub service_bytes_per_second: usize,
 }
 
 /// An admitted request's part of the window, until [`Admission::complete`] or [`Admission::cancel`].
@@ -65,7 +56,7 @@ impl Admission {
             node_count,
             ..Self::default()
         };
-        admission.set_load(Load::default());
+        admission.set_load(Load { service_bytes_per_second: super::service_rate::max() as usize });
         admission.credit = admission.min_window;
         admission
     }
@@ -75,8 +66,7 @@ impl Admission {
     }
 
     pub fn set_load(&mut self, load: Load) {
-        let factor = (1.0 - load.congestion).max(1.0 / 16.0);
-        self.min_window = (MIN_CLUSTER_WINDOW * factor) as usize / self.node_count;
+        self.min_window = (load.service_bytes_per_second as f64 / 10.0 * knob("AW", 0.5)) as usize / self.node_count;
     }
 
     /// An operator may add a request while its undecided cost is below this value. It is a limit and
@@ -147,7 +137,7 @@ impl Admission {
     fn update_limits(&mut self, now: Duration) {
         while let Some((_, cost)) = self
             .decisions
-            .pop_front_if(|(time, _)| *time + TARGET_LATENCY <= now)
+            .pop_front_if(|(time, _)| *time + TARGET_LATENCY.mul_f64(knob("TL", 0.65) / 0.65) <= now)
         {
             self.decided_cost -= cost;
         }

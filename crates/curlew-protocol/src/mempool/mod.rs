@@ -15,6 +15,7 @@ mod proposing;
 mod queue;
 mod rate_limits;
 mod retrieval;
+mod service_rate;
 mod store;
 mod throttle;
 mod tracker;
@@ -44,12 +45,12 @@ pub(crate) use self::store::{BatchStore, Unusable};
 use self::throttle::Throttle;
 use self::verification::{Origin, Source, Verifier};
 pub use self::verification::{VerificationJob, VerificationOutput};
-use self::window::DecidedRate;
+use self::service_rate::ServiceRate;
 use crate::context::Context;
 use crate::links::Links;
 use crate::recent_ids::RecentIds;
 use crate::tuning::{
-    DECISION_TIMEOUT, EFFICIENT_BATCH_BYTES, LAG_TIMEOUT, OVERDUE_TIMEOUT, PEAK_BYTES_PER_SECOND,
+    DECISION_TIMEOUT, EFFICIENT_BATCH_BYTES, LAG_TIMEOUT, OVERDUE_TIMEOUT, knob,
     REQUEST_LIFETIME, RETRY_TIMEOUT, VERIFICATION_INTERVAL, get_min_tick,
 };
 
@@ -75,19 +76,13 @@ pub(crate) struct Mempool {
     queue: VerificationQueue,
     verifier: Verifier,
     throttle: Throttle,
-    decided_rate: DecidedRate,
-    /// At the last poll.
-    receipt_bytes_per_second: usize,
+    service_rate: ServiceRate,
+    congested_at: Duration,
     /// The heights at which the chain took its most recent requests.
     proposed_heights: RecentIds<Height>,
     next_queue_job_at: Duration,
     /// See [`Self::is_forwarding_ignored`].
     bypassed_since: Option<Duration>,
-}
-
-/// Returns the minimum of the lane's window: a second of this node's receipts, or of an equal share of the peak.
-fn compute_min_window(cluster: &Cluster, receipt_bytes_per_second: usize) -> usize {
-    receipt_bytes_per_second.max(PEAK_BYTES_PER_SECOND / cluster.get_node_count())
 }
 
 impl Mempool {
@@ -102,14 +97,13 @@ impl Mempool {
             ingress: Ingress::new(),
             forward_copies: ForwardCopies::default(),
             forwarder: Forwarder::new(),
-            writer: LaneWriter::new(cluster, compute_min_window(cluster, 0)),
+            writer: LaneWriter::new(cluster, 1),
             boot_requests: BootRequests::default(),
             retrieval: Retrieval::new(cluster),
             queue: VerificationQueue::default(),
             verifier: Verifier::new(),
             throttle: Throttle::new(cluster.get_node_count()),
-            decided_rate: DecidedRate::default(),
-            receipt_bytes_per_second: 0,
+service_rate: ServiceRate::new(), congested_at: Duration::ZERO,
             proposed_heights: RecentIds::new(PROPOSED_ID_COUNT),
             next_queue_job_at: Duration::ZERO,
             bypassed_since: None,
@@ -123,17 +117,8 @@ impl Mempool {
 
     pub fn get_load(&self) -> Load {
         Load {
-            congestion: 1.0 - self.writer.window.get_recovery(),
-            receipt_bytes_per_second: self.receipt_bytes_per_second,
-            decided_bytes_per_second: self.decided_rate.get_bytes_per_second(),
+service_bytes_per_second: self.service_rate.get_bytes_per_second(),
         }
-    }
-
-    /// Sizes the windows for the `load` of the previous epoch, whose backlog arrives at once.
-    pub fn restore_load(&mut self, context: &Context, load: Load) {
-        self.receipt_bytes_per_second = load.receipt_bytes_per_second;
-        (self.ingress).restore_receipt_rate(load.receipt_bytes_per_second, context.now);
-        self.decided_rate = DecidedRate::new(load.decided_bytes_per_second, context.now);
     }
 
     /// See [`crate::Status::has_timed_out_request`]. It lasts until a client's retry would time out too.
@@ -252,12 +237,13 @@ impl Mempool {
             self.proposal_queue.restart(safety, context.now);
         }
         if !context.backlogged_peers.is_empty() {
-            self.proposal_queue.record_congestion(context.now);
+self.record_congestion(context.now);
         }
         self.retrieval = Retrieval::new(&context.cluster);
         self.queue = VerificationQueue::default();
         self.store.enter_term();
         self.lanes.enter_term(context);
+(self.proposal_queue).update_window(context, self.service_rate.get_bytes_per_second());
         self.ingress.enter_term(context.now);
         self.writer
             .add_late_requests(self.forwarder.enter_term(context.now));
@@ -306,11 +292,6 @@ impl Mempool {
         (self.lanes).record_adoption(context, safety.get_decided().get_height());
         if let Change::Requests(requests) = change {
             self.rate_limits.charge_decided(context, requests, previous);
-            let byte_count = requests
-                .iter()
-                .map(|request| request.get_bytes().len())
-                .sum();
-            self.decided_rate.record_adoption(byte_count, context.now);
         }
     }
 
@@ -329,19 +310,19 @@ impl Mempool {
             self.submit_requests(context, safety, deferred, None);
         }
         self.ingress.poll(context, safety, &self.rate_limits);
+self.service_rate.poll(now);
+ if knob("LK", 0.0) > 1.0 && self.writer.is_late { self.service_rate.record_congestion(); }
         self.poll_lanes(context, chain, links);
         self.poll_windows(context, chain, links, has_quorum);
         (self.proposal_queue.tracker).look_up_unproposed(chain, now, |_| false);
         // A flood would keep the proposer's window full. Without one, a smaller window would only fill the lanes.
-        if self.throttle.has_busy_source(now)
+        let is_flooded = knob("FL", 1.0) > 0.0 && self.throttle.has_busy_source(now)
             && self
                 .lanes
                 .lags_by(context, DECISION_TIMEOUT + RETRY_TIMEOUT)
-        {
-            self.proposal_queue.record_congestion(now);
-        }
+;
         self.proposal_queue.remove_decided(context, chain);
-        (self.proposal_queue).update_window(context, self.decided_rate.get_bytes_per_second());
+        (self.proposal_queue).update_window(context, self.service_rate.get_bytes_per_second() * usize::from(!is_flooded));
         let is_late = self.lanes.lags_by(context, LAG_TIMEOUT)
             || (self.proposal_queue.tracker.iter().next())
                 .is_some_and(|entry| context.has_expired(entry.added_at, LAG_TIMEOUT));
@@ -379,7 +360,7 @@ impl Mempool {
                 Stage::Unproposed
             }
         };
-        let rate = self.decided_rate.get_bytes_per_second();
+        let rate = self.service_rate.get_bytes_per_second();
         self.lanes
             .poll(context, &mut self.store, links, rate, find_stage);
         self.writer.poll(context, &mut self.lanes, &mut self.store);
@@ -408,9 +389,7 @@ impl Mempool {
             self.writer.record_missing_quorum(context.now);
             self.lanes.restart_timers(context.now);
         }
-        self.receipt_bytes_per_second = self.ingress.compute_receipt_rate(context);
-        let min_bytes = compute_min_window(&context.cluster, self.receipt_bytes_per_second);
-        self.writer.window.update_limits(context, min_bytes);
+self.writer.min_window_bytes = (self.service_rate.get_bytes_per_second() as f64 * knob("LW", 0.0)) as usize / context.cluster.get_node_count();
     }
 
     /// Returns when [`Self::finish_event`] has something to send, or a job to start.
@@ -438,6 +417,7 @@ impl Mempool {
         links: &Links,
         is_progressing: bool,
         is_proposer_silent: bool,
+        has_unbuilt_proposal: bool,
     ) {
         // The lanes then spread and verify the requests during the election.
         if is_proposer_silent {
@@ -471,7 +451,10 @@ impl Mempool {
                 (self.proposal_queue).add_reported_batch(batch, decided, &mut limits, context.now);
             }
         }
+        if self.is_proposing { self.proposal_queue.update_lane_budget(context, self.service_rate.get_bytes_per_second().min(crate::tuning::PEAK_BYTES_PER_SECOND)); }
         self.start_jobs(context, chain.get_base_table());
+        let is_busy = has_unbuilt_proposal || self.verifier.is_busy() || self.writer.is_late || context.now < self.congested_at + RETRY_TIMEOUT;
+        self.service_rate.set_busy(is_busy, context.now);
     }
 
     fn start_jobs(&mut self, context: &mut Context, decided: &Table) {
@@ -507,6 +490,7 @@ impl Mempool {
         output: VerificationOutput,
     ) -> NodeSet {
         let mut sources = NodeSet::default();
+        self.service_rate.record_work(output.get_byte_count());
         let max_boot_height = get_max_boot_height(context, chain);
         for (origin, id, result) in self.verifier.finish_job(output) {
             if let Ok(batch) = &result {

@@ -16,15 +16,12 @@ use super::capacity::Capacity;
 use super::queue::Class;
 use super::rate_limits::RateLimits;
 use super::tracker::RequestTracker;
-use super::window::Window;
+use super::window::RecentSum;
 use crate::context::Context;
 use crate::message::{BatchBody, MAX_LIST_LENGTH, MAX_PROPOSAL_BYTES};
 use crate::tuning::{
     EFFICIENT_BATCH_BYTES, LAG_TIMEOUT, MAX_PROPOSAL_COST, PEAK_BYTES_PER_SECOND, RETRY_TIMEOUT,
 };
-
-/// Holds a step to the peak on busy hosts, or its requests would take the lanes. Two thirds of a second of the decided rate can raise it.
-const MIN_WINDOW_BYTES: usize = PEAK_BYTES_PER_SECOND / 2;
 
 /// What the proposer checks before it takes a request. Each is `None` for requests that a node has
 /// voted for: no certificate may form without them.
@@ -47,8 +44,11 @@ pub(crate) struct ProposalQueue {
     /// Those of `own_batches` that are to be sent ahead.
     unsent: Vec<Batch>,
     /// Bounds the requests that this node sends to the voters itself, until they are decided.
-    window: Window,
+    decided: RecentSum,
+    min_window_bytes: usize,
     undecided_bytes: usize,
+    lane_budget: usize,
+    all_decided: RecentSum,
     decided_at: Option<Duration>,
 }
 
@@ -61,8 +61,10 @@ impl Default for ProposalQueue {
             own_batches: VecDeque::new(),
             reported: FairQueue::default(),
             unsent: Vec::new(),
-            window: Window::new(LAG_TIMEOUT, MIN_WINDOW_BYTES),
+            decided: RecentSum::new(LAG_TIMEOUT),
+ min_window_bytes: 1,
             undecided_bytes: 0,
+ lane_budget: 0, all_decided: RecentSum::new(LAG_TIMEOUT * 5 / 3),
             decided_at: None,
         }
     }
@@ -76,7 +78,7 @@ impl ProposalQueue {
         context: &Context,
         verifying_bytes: usize,
     ) -> &'static [Class] {
-        if self.undecided_bytes + verifying_bytes < self.window.get_byte_count() {
+        if self.undecided_bytes + verifying_bytes < self.get_window_bytes() {
             &[Class::Nacked, Class::Forwarded]
         } else if self.is_stalled(context) {
             &[Class::Nacked]
@@ -86,24 +88,23 @@ impl ProposalQueue {
     }
 
     pub(super) fn is_window_nearly_full(&self, queued_bytes: usize) -> bool {
-        self.undecided_bytes + queued_bytes > self.window.get_byte_count() * 3 / 4
+        self.undecided_bytes + queued_bytes > self.get_window_bytes() * 3 / 4
     }
 
     pub(super) fn is_stalled(&self, context: &Context) -> bool {
         (self.decided_at).is_none_or(|time| context.has_expired(time, RETRY_TIMEOUT))
     }
 
-    /// Records that the links cannot carry this node's own batches, before a late certificate shows it.
-    pub fn record_congestion(&mut self, now: Duration) {
-        self.window.record_late_acknowledgment(now);
-    }
+    fn get_window_bytes(&self) -> usize {
+ self.decided.get_sum().max(self.min_window_bytes)
+ }
 
     pub fn has_requests(&self) -> bool {
-        !self.unbatched.is_empty() || !self.own_batches.is_empty() || !self.reported.is_empty()
+        !self.unbatched.is_empty() || !self.own_batches.is_empty() || (!self.reported.is_empty() && self.lane_budget > 0)
     }
 
     pub fn is_proposal_full(&self) -> bool {
-        self.own_batches.iter().map(|(_, cost)| cost).sum::<usize>() + self.reported.get_size()
+        self.own_batches.iter().map(|(_, cost)| cost).sum::<usize>() + self.reported.get_size().min(self.lane_budget)
             >= MAX_PROPOSAL_COST
     }
 
@@ -195,8 +196,10 @@ impl ProposalQueue {
     }
 
     fn pop_reported(&mut self) -> Option<(Batch, usize)> {
-        let (owner, batch) = self.reported.pop_item()?;
+        if self.lane_budget == 0 { return None; }
+ let (owner, batch) = self.reported.pop_item()?;
         let cost = batch.compute_cost();
+ self.lane_budget = self.lane_budget.saturating_sub(cost);
         self.reported.charge_flow(owner, cost as u64);
         Some((batch, cost))
     }
@@ -231,7 +234,9 @@ impl ProposalQueue {
     /// voters hold most of them, and go into one proposal, since the voters would nack a part.
     pub fn restart(&mut self, safety: &Safety, now: Duration) {
         let mut previous = std::mem::take(self);
-        let reported = Vec::from_iter(std::iter::from_fn(|| previous.pop_reported()));
+        self.min_window_bytes = previous.min_window_bytes;
+ previous.lane_budget = usize::MAX;
+ let reported = Vec::from_iter(std::iter::from_fn(|| previous.pop_reported()));
         let decided = safety.get_decided().get_table();
         let unproposed =
             (previous.own_batches.iter().chain(&reported)).map(|(batch, cost)| (batch, *cost));
@@ -261,13 +266,23 @@ impl ProposalQueue {
         let decided = self.tracker.remove_decided(chain);
         if !decided.is_empty() {
             let byte_count = decided.iter().map(|entry| entry.data).sum();
+            self.all_decided.add_amount(decided.iter().map(|entry| entry.request.get_cost()).sum(), context.now);
             self.undecided_bytes -= byte_count;
-            self.window.record_acknowledgment(byte_count, context.now);
+            self.decided.add_amount(byte_count, context.now);
             self.decided_at = Some(context.now);
         }
     }
 
+    pub(super) fn update_lane_budget(&mut self, context: &Context, bytes_per_second: usize) {
+        use crate::tuning::knob;
+        self.all_decided.remove_expired(context);
+        let window = self.all_decided.get_sum().max((bytes_per_second as f64 / 10.0 * knob("CW", 100.0)) as usize);
+        let uncertified = self.tracker.get_cost().saturating_sub(self.reported.get_size() + self.undecided_bytes / 10);
+        self.lane_budget = window.saturating_sub(uncertified);
+    }
+
     pub(super) fn update_window(&mut self, context: &Context, bytes_per_second: usize) {
-        (self.window).update_limits(context, MIN_WINDOW_BYTES.max(bytes_per_second * 2 / 3));
+        self.decided.remove_expired(context);
+ self.min_window_bytes = ((bytes_per_second as f64 * crate::tuning::knob("PW", 0.5)) as usize).min((PEAK_BYTES_PER_SECOND as f64 * crate::tuning::knob("PM", 0.67)) as usize).max(1);
     }
 }

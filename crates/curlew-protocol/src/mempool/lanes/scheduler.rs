@@ -14,7 +14,7 @@ use crate::mempool::BatchStore;
 use crate::mempool::throttle::Throttle;
 use crate::mempool::window::RecentSum;
 use crate::message::BatchBody;
-use crate::tuning::{DECISION_TIMEOUT, LAG_TIMEOUT, REQUEST_LIFETIME};
+use crate::tuning::{DECISION_TIMEOUT, LAG_TIMEOUT};
 
 pub(super) struct Scheduler {
     /// Holds each lane once, and orders them by the bytes that have been verified.
@@ -65,7 +65,7 @@ impl Scheduler {
     /// The shares together hold `REQUEST_LIFETIME` of `bytes_per_second`.
     pub fn poll(&mut self, context: &Context, lanes: &[Lane], bytes_per_second: usize) {
         self.decided.remove_expired(context);
-        self.share_bytes = bytes_per_second * REQUEST_LIFETIME.as_secs() as usize / lanes.len();
+        self.share_bytes = (bytes_per_second as f64 * crate::tuning::knob("SH", 0.5)) as usize / lanes.len();
         let entries = lanes.iter().flat_map(Lane::iter_unsettled);
         self.oldest_reported_at = entries.clone().filter_map(|entry| entry.reported_at).min();
         // A batch that a faulty owner has given to few nodes never settles.

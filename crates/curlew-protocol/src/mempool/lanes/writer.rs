@@ -9,7 +9,7 @@ use super::Lanes;
 use super::lane::{Lane, MAX_LANE_BYTES};
 use crate::context::Context;
 use crate::hold_timer::HoldTimer;
-use crate::mempool::window::Window;
+use crate::mempool::window::RecentSum;
 use crate::mempool::{Batch, BatchStore};
 use crate::message::{BatchBody, BatchId, LaneHeader, MAX_LANE_LENGTH, Message};
 use crate::tuning::{
@@ -40,7 +40,9 @@ pub(in crate::mempool) struct LaneWriter {
     last_position: u64,
     /// From the first batch that is not settled.
     unsettled: VecDeque<OwnBatch>,
-    pub window: Window,
+    acknowledged: RecentSum,
+    pub min_window_bytes: usize,
+    pub is_late: bool,
     /// A delay before this time was caused by a missing quorum.
     quorum_lacked_at: Duration,
     /// When a quorum's reports were last late, a request found no room, a link was full, or a poll was late.
@@ -78,7 +80,8 @@ impl LaneWriter {
             next_batch_at: Duration::ZERO,
             last_position: 0,
             unsettled: VecDeque::new(),
-            window: Window::new(DECISION_TIMEOUT, min_window_bytes),
+            acknowledged: RecentSum::new(DECISION_TIMEOUT),
+ min_window_bytes, is_late: false,
             quorum_lacked_at: Duration::ZERO,
             delayed_at: None,
             next_header_at: Duration::ZERO,
@@ -115,7 +118,6 @@ impl LaneWriter {
 
     pub fn record_missing_quorum(&mut self, now: Duration) {
         self.quorum_lacked_at = now;
-        self.window.forget_late_acknowledgment();
     }
 
     /// Returns when [`Self::write_batches`] has requests.
@@ -135,10 +137,11 @@ impl LaneWriter {
             unsettled_bytes += byte_count;
             unacknowledged_bytes += byte_count * usize::from(!own.is_acknowledged);
         }
-        let window_bytes = self.window.get_byte_count();
+        if crate::tuning::knob("LW", 0.0) == 0.0 { return MAX_LANE_BYTES.saturating_sub(unsettled_bytes); }
+ let window_bytes = self.acknowledged.get_sum().max(self.min_window_bytes);
         // A second window covers the time until a decision. The minimum covers a change of proposer.
         let max_unsettled_bytes =
-            MAX_LANE_BYTES.min(2 * window_bytes + self.window.get_min_bytes());
+            MAX_LANE_BYTES.min(2 * window_bytes + self.min_window_bytes);
         (window_bytes.saturating_sub(unacknowledged_bytes))
             .min(max_unsettled_bytes.saturating_sub(unsettled_bytes))
     }
@@ -157,18 +160,20 @@ impl LaneWriter {
 
     fn record_acknowledgments(&mut self, context: &Context, lane: &Lane) {
         self.restart_above_earlier_process(context, lane);
+ self.is_late = false;
+ self.acknowledged.remove_expired(context);
         for own in self.unsettled.iter_mut().filter(|own| !own.is_acknowledged) {
             own.is_acknowledged = lane.is_settled(own.position)
                 || (lane.get_entry(own.position)).is_some_and(|entry| entry.reported_at.is_some());
             let started_at = own.written_at.max(self.quorum_lacked_at);
             if context.has_expired(started_at, DECISION_TIMEOUT + RETRY_TIMEOUT) {
                 self.delayed_at = Some(context.now);
-                self.window.record_late_acknowledgment(context.now);
             }
+ self.is_late |= context.has_expired(started_at, DELTA.mul_f64(crate::tuning::knob("LL", 5.0)));
             if !own.is_acknowledged {
                 break;
             }
-            (self.window).record_acknowledgment(own.batch.get_body().get_byte_count(), context.now);
+            self.acknowledged.add_amount(own.batch.get_body().get_byte_count(), context.now);
         }
         while (self
             .unsettled

@@ -326,7 +326,7 @@ self.service_rate.poll(now);
         let is_late = self.lanes.lags_by(context, LAG_TIMEOUT)
             || (self.proposal_queue.tracker.iter().next())
                 .is_some_and(|entry| context.has_expired(entry.added_at, LAG_TIMEOUT));
-        self.throttle.poll(is_late, now);
+        self.throttle.poll(is_late, self.service_rate.get_bytes_per_second(), now);
         let boot_requests = self.boot_requests.poll(context, chain);
         if self.is_proposing {
             (self.proposal_queue).add_requests(&boot_requests, Limits::default(), now);

@@ -140,7 +140,8 @@ impl Throttle {
     }
 
     /// `is_late` says that a request has waited `LAG_TIMEOUT` for its decision.
-    pub fn poll(&mut self, is_late: bool, now: Duration) {
+    pub fn poll(&mut self, is_late: bool, service_rate: usize, now: Duration) {
+ let cap = service_rate as f64 / 110.0 * crate::tuning::knob("TF", 0.5);
         let elapsed = now - std::mem::replace(&mut self.polled_at, now);
         self.busy_rate.decay(elapsed);
         self.other_rate.decay(elapsed);
@@ -151,9 +152,10 @@ impl Throttle {
             && self.busy_rate.0 > GUARANTEED_RATE as f64
             && now >= self.next_decrease_at
         {
-            self.limit = (self.limit.min(rate) * DECREASE_FACTOR).max(PEAK_REQUEST_RATE as f64);
+            self.limit = (self.limit.min(rate) * DECREASE_FACTOR).max(cap.min(PEAK_REQUEST_RATE as f64));
             self.next_decrease_at = now + LAG_TIMEOUT;
         }
+ if crate::tuning::knob("TC", 0.0) > 0.0 { self.limit = cap; }
     }
 }
 

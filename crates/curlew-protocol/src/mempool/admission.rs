@@ -146,7 +146,7 @@ impl Admission {
         }
         self.credit_updated_at = now;
         let peak_cost = std::mem::take(&mut self.peak_cost).max(self.undecided_cost);
-        let (window, target_cost) = (self.get_window(), self.get_window() * 7 / 8);
+        let (window, target_cost) = (self.get_window(), (self.get_window() as f64 * knob("TG", 0.875)) as usize);
         let credit = match self.operator_costs.values().max() {
             Some(largest_cost) if peak_cost > target_cost => self.credit.min(largest_cost * 7 / 8),
             _ => self.credit * target_cost / peak_cost.max(1),

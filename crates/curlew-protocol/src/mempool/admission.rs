@@ -21,6 +21,7 @@ const LANE_COST: usize = 1_000;
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Load {
     pub service_bytes_per_second: usize,
+ pub headroom: f64,
 }
 
 /// An admitted request's part of the window, until [`Admission::complete`] or [`Admission::cancel`].
@@ -36,6 +37,7 @@ pub struct AdmissionPermit {
 pub struct Admission {
     node_count: usize,
     min_window: usize,
+ headroom: f64,
     /// The time and cost of the decisions within [`TARGET_LATENCY`], and their sum.
     decisions: VecDeque<(Duration, usize)>,
     decided_cost: usize,
@@ -56,17 +58,18 @@ impl Admission {
             node_count,
             ..Self::default()
         };
-        admission.set_load(Load { service_bytes_per_second: super::service_rate::max() as usize });
+        admission.set_load(Load { service_bytes_per_second: super::service_rate::max() as usize, headroom: 1.0 });
         admission.credit = admission.min_window;
         admission
     }
 
     pub fn get_window(&self) -> usize {
-        self.decided_cost.clamp(self.min_window, MAX_WINDOW)
+        ((self.decided_cost as f64 * self.headroom) as usize).clamp(self.min_window, MAX_WINDOW)
     }
 
     pub fn set_load(&mut self, load: Load) {
-        self.min_window = (load.service_bytes_per_second as f64 / 10.0 * knob("AW", 0.5)) as usize / self.node_count;
+self.headroom = load.headroom;
+        self.min_window = (load.service_bytes_per_second as f64 / 10.0 * knob("AW", 0.8)) as usize / self.node_count;
     }
 
     /// An operator may add a request while its undecided cost is below this value. It is a limit and
@@ -111,7 +114,7 @@ impl Admission {
     /// Releases the permit of a request that was decided at `now`.
     pub fn complete(&mut self, permit: AdmissionPermit, now: Duration) {
         self.peak_cost = self.peak_cost.max(self.undecided_cost);
-        let counted_cost = permit.cost * if permit.cost < LANE_COST { 1 } else { 2 };
+        let counted_cost = permit.cost * if permit.cost < LANE_COST { 1 } else { knob("LC", 1.0) as usize };
         self.decided_cost += counted_cost;
         match self.decisions.back_mut() {
             Some((time, cost)) if *time >= now => *cost += counted_cost,
@@ -137,7 +140,7 @@ impl Admission {
     fn update_limits(&mut self, now: Duration) {
         while let Some((_, cost)) = self
             .decisions
-            .pop_front_if(|(time, _)| *time + TARGET_LATENCY.mul_f64(knob("TL", 0.65) / 0.65) <= now)
+            .pop_front_if(|(time, _)| *time + TARGET_LATENCY.mul_f64(knob("TL", 0.8) / 0.65) <= now)
         {
             self.decided_cost -= cost;
         }
@@ -146,7 +149,7 @@ impl Admission {
         }
         self.credit_updated_at = now;
         let peak_cost = std::mem::take(&mut self.peak_cost).max(self.undecided_cost);
-        let (window, target_cost) = (self.get_window(), (self.get_window() as f64 * knob("TG", 0.875)) as usize);
+        let (window, target_cost) = (self.get_window(), (self.get_window() as f64 * knob("TG", 0.6)) as usize);
         let credit = match self.operator_costs.values().max() {
             Some(largest_cost) if peak_cost > target_cost => self.credit.min(largest_cost * 7 / 8),
             _ => self.credit * target_cost / peak_cost.max(1),

@@ -117,7 +117,7 @@ service_rate: ServiceRate::new(), congested_at: Duration::ZERO,
 
     pub fn get_load(&self) -> Load {
         Load {
-service_bytes_per_second: self.service_rate.get_bytes_per_second(),
+headroom: self.service_rate.get_headroom(), service_bytes_per_second: self.service_rate.get_bytes_per_second(),
         }
     }
 
@@ -311,12 +311,12 @@ self.record_congestion(context.now);
         }
         self.ingress.poll(context, safety, &self.rate_limits);
 self.service_rate.poll(now);
- if knob("LK", 0.0) > 1.0 && self.writer.is_late { self.service_rate.record_congestion(); }
+ if knob("LK", 2.0) > 1.0 && self.writer.is_late && !context.backlogged_peers.is_empty() { self.service_rate.record_congestion(); }
         self.poll_lanes(context, chain, links);
         self.poll_windows(context, chain, links, has_quorum);
         (self.proposal_queue.tracker).look_up_unproposed(chain, now, |_| false);
         // A flood would keep the proposer's window full. Without one, a smaller window would only fill the lanes.
-        let is_flooded = knob("FL", 1.0) > 0.0 && self.throttle.has_busy_source(now)
+        let is_flooded = knob("FL", 0.0) > 0.0 && self.throttle.has_busy_source(now)
             && self
                 .lanes
                 .lags_by(context, DECISION_TIMEOUT + RETRY_TIMEOUT)
@@ -361,6 +361,7 @@ self.service_rate.poll(now);
             }
         };
         let rate = self.service_rate.get_bytes_per_second();
+ self.lanes.set_sat(self.service_rate.get_headroom() <= knob("SAT", 1.25));
         self.lanes
             .poll(context, &mut self.store, links, rate, find_stage);
         self.writer.poll(context, &mut self.lanes, &mut self.store);
@@ -429,7 +430,7 @@ self.writer.min_window_bytes = (self.service_rate.get_bytes_per_second() as f64 
             context,
             &self.ingress.tracker,
             links.get_peers(),
-            is_progressing && !is_proposer_silent,
+            is_progressing && !is_proposer_silent && knob("NF", 0.0) == 0.0,
         );
         self.writer.add_requests(requests, context.now);
         self.writer.write_batches(
@@ -453,7 +454,7 @@ self.writer.min_window_bytes = (self.service_rate.get_bytes_per_second() as f64 
         }
         if self.is_proposing { self.proposal_queue.update_lane_budget(context, self.service_rate.get_bytes_per_second().min(crate::tuning::PEAK_BYTES_PER_SECOND)); }
         self.start_jobs(context, chain.get_base_table());
-        let is_busy = has_unbuilt_proposal || self.verifier.is_busy() || self.writer.is_late || context.now < self.congested_at + RETRY_TIMEOUT;
+        let is_busy = has_unbuilt_proposal || self.verifier.is_busy() || (self.writer.is_late && !context.backlogged_peers.is_empty()) || context.now < self.congested_at + RETRY_TIMEOUT;
         self.service_rate.set_busy(is_busy, context.now);
     }
 
@@ -461,7 +462,7 @@ self.writer.min_window_bytes = (self.service_rate.get_bytes_per_second() as f64 
         let (verifier, store) = (&mut self.verifier, &mut self.store);
         while verifier.start_job(context, decided, Source::Store, |_| store.take_unverified()) {}
         // While the cluster lags, more jobs would take the processors from the joins and votes.
-        while (!self.lanes.lags_by(context, LAG_TIMEOUT) || verifier.is_idle(Source::Lanes))
+        while (knob("OJ", 1.0) == 0.0 || self.service_rate.get_headroom() > knob("SAT", 1.25) || !self.lanes.lags_by(context, LAG_TIMEOUT) || verifier.is_idle(Source::Lanes))
             && verifier.start_job(context, decided, Source::Lanes, |context| {
                 let (owner, body) = self.lanes.take_unverified(context, store, &self.throttle)?;
                 Some((Origin::Lane(Some(owner)), body))

@@ -62,7 +62,7 @@ impl Mempool {
     /// Records that the links cannot carry the proposer's own batches.
     pub fn record_congestion(&mut self, now: Duration) {
         self.congested_at = now;
- if crate::tuning::knob("LK", 0.0) > 0.0 { self.service_rate.record_congestion(); }
+ if crate::tuning::knob("LK", 2.0) > 0.0 { self.service_rate.record_congestion(); }
     }
 
     /// Records a takeover within the term. If this node has taken over, `last_proposal_at` is the

@@ -44,7 +44,7 @@ const POOLS: [(usize, f64); 8] = [
 static KPOOLS: std::sync::LazyLock<[(usize, f64); 8]> = std::sync::LazyLock::new(|| {
     use curlew_protocol::tuning::knob;
     let mut pools = POOLS;
-    pools[6].1 = knob("WV", 1024.0);
+    pools[6].1 = knob("WV", 335.0);
     for i in [2, 3, 4, 5] { pools[i].1 = knob("WA", 335.0); }
     pools
 });

@@ -30,7 +30,7 @@ impl StealSchedule {
         let fraction = f64::from(max_percent) / 100.0 * rank.powf(RANK_EXPONENT);
         Self {
             rng,
-            mean_gap: (fraction > 1e-6).then(|| MEAN_BURST_DURATION.mul_f64(1.0 / fraction - 1.0)),
+            mean_gap: (fraction > 1e-6).then(|| MEAN_BURST_DURATION.mul_f64(curlew_protocol::tuning::knob("BU", 1.0)).mul_f64(1.0 / fraction - 1.0)),
             burst: Duration::ZERO..Duration::ZERO,
         }
     }
@@ -40,7 +40,7 @@ impl StealSchedule {
         let mean_gap = self.mean_gap?;
         while self.burst.end <= now {
             let start = self.burst.end + mean_gap.mul_f64(self.rng.sample(Exp1));
-            self.burst = start..start + MEAN_BURST_DURATION.mul_f64(self.rng.sample(Exp1));
+            self.burst = start..start + MEAN_BURST_DURATION.mul_f64(curlew_protocol::tuning::knob("BU", 1.0)).mul_f64(self.rng.sample(Exp1));
         }
         Some(self.burst.clone())
     }

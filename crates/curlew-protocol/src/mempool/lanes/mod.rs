@@ -85,6 +85,8 @@ impl Lanes {
         &self.lanes[usize::from(owner)]
     }
 
+    pub fn set_sat(&mut self, s: bool) { self.scheduler.sat = s; }
+
     pub fn get_awaited_height(&self) -> Option<Height> {
         self.awaited_height
     }

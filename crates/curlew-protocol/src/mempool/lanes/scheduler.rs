@@ -25,7 +25,7 @@ pub(super) struct Scheduler {
     decided: RecentSum,
     unsettled_bytes: usize,
     /// A lane within this size is verified in any case, so that a slow proposer cannot throttle it.
-    share_bytes: usize,
+    share_bytes: usize, rate: usize, pub sat: bool,
     /// When a quorum reported the oldest unsettled batch.
     oldest_reported_at: Option<Duration>,
 }
@@ -41,7 +41,7 @@ impl Scheduler {
             is_due: false,
             decided: RecentSum::new(DECISION_TIMEOUT),
             unsettled_bytes: 0,
-            share_bytes: 0,
+            share_bytes: 0, rate: 0, sat: false,
             oldest_reported_at: None,
         }
     }
@@ -64,8 +64,9 @@ impl Scheduler {
 
     /// The shares together hold `REQUEST_LIFETIME` of `bytes_per_second`.
     pub fn poll(&mut self, context: &Context, lanes: &[Lane], bytes_per_second: usize) {
+self.rate = bytes_per_second;
         self.decided.remove_expired(context);
-        self.share_bytes = (bytes_per_second as f64 * crate::tuning::knob("SH", 0.5)) as usize / lanes.len();
+        self.share_bytes = (bytes_per_second as f64 * crate::tuning::knob("SH", 0.8)) as usize / lanes.len();
         let entries = lanes.iter().flat_map(Lane::iter_unsettled);
         self.oldest_reported_at = entries.clone().filter_map(|entry| entry.reported_at).min();
         // A batch that a faulty owner has given to few nodes never settles.
@@ -92,9 +93,9 @@ impl Scheduler {
         }
         let quorum = context.cluster.get_quorum();
         // With the faulty nodes' reports, `quorum - f` can be a quorum for another node, which times the batch.
-        let min_holder_count = match self.lags_by(context, LAG_TIMEOUT) {
+        let min_holder_count = match self.sat && self.lags_by(context, LAG_TIMEOUT.mul_f64(crate::tuning::knob("LG", 3.0) / 3.0)) {
             true => quorum,
-            false if self.unsettled_bytes < self.decided.get_sum() => 0,
+            false if self.unsettled_bytes < self.decided.get_sum().max((self.rate as f64 * crate::tuning::knob("VW", 0.8)) as usize) => 0,
             false => quorum - context.cluster.get_max_faulty_count(),
         };
         let mut id = None;

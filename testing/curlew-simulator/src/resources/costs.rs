@@ -24,7 +24,7 @@ const BATCH_VERIFICATIONS: [(u32, Duration); 5] = [
     (2_000, Duration::from_micros(2_000 * 11)),
 ];
 /// A batch is verified on one thread per this many signatures.
-const THREAD_SIGNATURE_COUNT: u32 = 160;
+const THREAD_SIGNATURE_COUNT: u32 = 1_024;
 const MAX_VERIFICATION_THREAD_COUNT: u32 = 4;
 
 const EVENT: Duration = Duration::from_micros(5);

@@ -14,8 +14,8 @@ use crate::threads::{lower_thread_priority, spawn_thread};
 /// The name, thread count and nice increment of a pool.
 type PoolConfig = (&'static str, usize, i32);
 
-/// Verification is on the commit path.
-const VERIFICATION_POOL: PoolConfig = ("verify", 4, 0);
+/// Yields to the protocol thread. On a busy host, verifying further ahead would delay the joins and votes.
+const VERIFICATION_POOL: PoolConfig = ("verify", 4, 5);
 const NORMAL_POOL: PoolConfig = ("job", 3, 5);
 /// Against a voter's thread, one of these gets an eighth of a core, so a busy node still serves.
 const LOW_PRIORITY_POOL: PoolConfig = ("serve", 2, 9);

@@ -193,14 +193,12 @@ pub struct Status {
 pub struct PreviousEpoch {
     /// Of the last decided view, or 0.
     pub term: u64,
-    pub load: Load,
 }
 
 impl From<&Status> for PreviousEpoch {
     fn from(status: &Status) -> Self {
         Self {
             term: status.height.term,
-            load: status.load,
         }
     }
 }

@@ -33,15 +33,12 @@ pub const SILENCE_TIMEOUT: Duration = multiply_delta(1.5);
 pub const PROGRESS_TIMEOUT: Duration = multiply_delta(5.0);
 /// The same for a term's first certificate, which may need a nack and a fetch.
 pub const FIRST_PROGRESS_TIMEOUT: Duration = multiply_delta(9.0);
-/// A node complains about a batch of its own lane that is undecided this long after a quorum reported
-/// it. Also the target delay of an ingress's windows, and the longest wait for room in them.
+/// A node complains about a batch of its own lane that is undecided this long after a quorum reported it.
 pub const DECISION_TIMEOUT: Duration = multiply_delta(5.0);
 /// The same for another node's lane or boot request.
 pub const OVERDUE_TIMEOUT: Duration = multiply_delta(10.0);
 /// A node fetches a lane's batch that it has lacked this long, and as long for each node whose turn is earlier.
 pub const REPAIR_TIMEOUT: Duration = multiply_delta(0.5);
-/// The minimum of a window returns in this time after a late acknowledgment.
-pub const WINDOW_RECOVERY_INTERVAL: Duration = multiply_delta(50.0);
 /// A standing complaint is repeated at this interval, and counts for twice as long.
 pub const COMPLAINT_INTERVAL: Duration = multiply_delta(5.0);
 /// A client's request that is undecided after this long is refused as `unavailable`.
@@ -52,8 +49,7 @@ pub const RETRY_TIMEOUT: Duration = multiply_delta(2.0);
 pub const AGGREGATOR_TIMEOUT: Duration = multiply_delta(0.75);
 /// How long an aggregator waits for the rest of its region's votes. Doubles with each publication.
 pub const PUBLICATION_DELAY: Duration = multiply_delta(0.1);
-/// A chain that is this far behind is repaired from elsewhere, and the proposer's window holds
-/// what was decided in this time.
+/// A chain that is this far behind is repaired from elsewhere.
 pub const LAG_TIMEOUT: Duration = multiply_delta(3.0);
 /// How long batches and proposals stay available to peers.
 pub const RETENTION_TIMEOUT: Duration = multiply_delta(20.0);
@@ -107,9 +103,8 @@ pub const VERIFICATION_INTERVAL: Duration = multiply_delta(0.01);
 /// The load that a cluster is sized for: 20,000 requests of one update each second.
 pub const PEAK_REQUEST_RATE: usize = 20_000;
 pub const PEAK_BYTES_PER_SECOND: usize = PEAK_REQUEST_RATE * 110;
-/// The admission window holds what was decided in this time. It exceeds the latency of a busy host, or of a
-/// cluster with `f` silent nodes, which would otherwise shrink the windows without any queue.
-pub const TARGET_LATENCY: Duration = multiply_delta(6.5);
+/// The windows hold the requests that the cluster can process in this time.
+pub const TARGET_LATENCY: Duration = multiply_delta(8.0);
 /// The updates and requests that one proposal adds at most, so that its join delays no keep-alive.
 pub const MAX_PROPOSAL_COST: usize = 16_000;
 /// The bytes per second that all nodes together may nack.

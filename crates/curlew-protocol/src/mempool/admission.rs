@@ -1,7 +1,8 @@
 //! Bounds the undecided work that one ingress has admitted, and shares it fairly among operators.
 //!
-//! The congestion window is the cost that was decided during the last [`TARGET_LATENCY`]. By Little's
-//! law, a full window grows while requests take less than that time, and shrinks while they take more.
+//! The window is the cost that was decided during the last [`TARGET_LATENCY`], times the node's headroom,
+//! and at least an equal share of what the cluster can process in that time. By Little's law, it shrinks
+//! only while requests take longer than that and the node is busy.
 //! Costs are in the unit of `WireRequest::get_cost`.
 
 use std::collections::{HashMap, VecDeque};
@@ -9,28 +10,14 @@ use std::time::Duration;
 
 use curlew_types::{DELTA, OperatorId};
 
+use super::Load;
 use crate::tuning::TARGET_LATENCY;
 
 /// 72,000 requests of one update.
 const MAX_WINDOW: usize = 792_000;
 
-/// The minimums of all nodes' windows together: 1.8 s of the peak. They keep a slow proposer, or a
-/// change of proposer, from throttling the load.
-const MIN_CLUSTER_WINDOW: f64 = 396_000.0;
-
-/// From about this cost on, a request is too large for a forward. A lane takes twice as long, so its decision counts twice.
-const LANE_COST: usize = 1_000;
-
-/// What the protocol tells the admission control.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Load {
-    /// One after a quorum has reported a batch of this node's lane late. It then falls to zero.
-    pub congestion: f64,
-    /// The size of the requests that this node has recently answered.
-    pub receipt_bytes_per_second: usize,
-    /// The same for the whole cluster.
-    pub decided_bytes_per_second: usize,
-}
+/// Of a request with one update.
+const BYTES_PER_COST: usize = 10;
 
 /// An admitted request's part of the window, until [`Admission::complete`] or [`Admission::cancel`].
 #[derive(Debug)]
@@ -44,7 +31,7 @@ pub struct AdmissionPermit {
 #[derive(Debug, Default)]
 pub struct Admission {
     node_count: usize,
-    min_window: usize,
+    load: Load,
     /// The time and cost of the decisions within [`TARGET_LATENCY`], and their sum.
     decisions: VecDeque<(Duration, usize)>,
     decided_cost: usize,
@@ -65,18 +52,19 @@ impl Admission {
             node_count,
             ..Self::default()
         };
-        admission.set_load(Load::default());
-        admission.credit = admission.min_window;
+        admission.credit = admission.get_window();
         admission
     }
 
     pub fn get_window(&self) -> usize {
-        self.decided_cost.clamp(self.min_window, MAX_WINDOW)
+        let share = self.load.get_window_bytes() / BYTES_PER_COST / self.node_count;
+        ((self.decided_cost as f64 * self.load.headroom) as usize)
+            .max(share)
+            .min(MAX_WINDOW)
     }
 
     pub fn set_load(&mut self, load: Load) {
-        let factor = (1.0 - load.congestion).max(1.0 / 16.0);
-        self.min_window = (MIN_CLUSTER_WINDOW * factor) as usize / self.node_count;
+        self.load = load;
     }
 
     /// An operator may add a request while its undecided cost is below this value. It is a limit and
@@ -121,11 +109,10 @@ impl Admission {
     /// Releases the permit of a request that was decided at `now`.
     pub fn complete(&mut self, permit: AdmissionPermit, now: Duration) {
         self.peak_cost = self.peak_cost.max(self.undecided_cost);
-        let counted_cost = permit.cost * if permit.cost < LANE_COST { 1 } else { 2 };
-        self.decided_cost += counted_cost;
+        self.decided_cost += permit.cost;
         match self.decisions.back_mut() {
-            Some((time, cost)) if *time >= now => *cost += counted_cost,
-            _ => self.decisions.push_back((now, counted_cost)),
+            Some((time, cost)) if *time >= now => *cost += permit.cost,
+            _ => self.decisions.push_back((now, permit.cost)),
         }
         self.cancel(permit);
     }
@@ -143,7 +130,8 @@ impl Admission {
         }
     }
 
-    /// Once per Δ, moves the credit toward the max-min fair share of seven eighths of the window.
+    /// Once per Δ, moves the credit toward the max-min fair share of five eighths of the window. So a
+    /// few heavy operators cause a shorter queue than an overload by all.
     fn update_limits(&mut self, now: Duration) {
         while let Some((_, cost)) = self
             .decisions
@@ -156,7 +144,7 @@ impl Admission {
         }
         self.credit_updated_at = now;
         let peak_cost = std::mem::take(&mut self.peak_cost).max(self.undecided_cost);
-        let (window, target_cost) = (self.get_window(), self.get_window() * 7 / 8);
+        let (window, target_cost) = (self.get_window(), self.get_window() * 5 / 8);
         let credit = match self.operator_costs.values().max() {
             Some(largest_cost) if peak_cost > target_cost => self.credit.min(largest_cost * 7 / 8),
             _ => self.credit * target_cost / peak_cost.max(1),
@@ -186,8 +174,13 @@ mod tests {
 
     impl Model {
         fn new(node_count: usize, cost_per_second: usize, delay_ms: u64) -> Self {
+            let mut admission = Admission::new(node_count);
+            admission.set_load(Load {
+                headroom: 1.0,
+                ..Load::default()
+            });
             Self {
-                admission: Admission::new(node_count),
+                admission,
                 cost_per_second,
                 delay: Duration::from_millis(delay_ms),
                 now: Duration::ZERO,
@@ -256,6 +249,7 @@ mod tests {
     #[test]
     fn grow_for_large_requests_that_exceed_target_latency_without_queue() {
         let mut model = Model::new(120, 2_000_000, 850);
+        model.admission.set_load(Load::default());
         let loads = [(10_010, UNLIMITED)];
         model.run_loads(&loads, 3);
         // Each of the seven streams of a rewrite at 200,000 updates/s carries three requests per second.
@@ -319,12 +313,12 @@ mod tests {
     }
 
     #[test]
-    fn lower_minimum_only_while_lane_is_congested() {
+    fn follow_service_rate_without_any_decision() {
         let mut admission = Admission::new(120);
-        for (congestion, expected_window) in [(0.0, 3300), (0.75, 825), (1.0, 206), (0.0, 3300)] {
+        for (bytes_per_second, expected_window) in [(4_500_000.0, 3000), (300_000.0, 200)] {
             admission.set_load(Load {
-                congestion,
-                ..Load::default()
+                bytes_per_second,
+                headroom: 1.0,
             });
             assert_eq!(admission.get_window(), expected_window);
         }

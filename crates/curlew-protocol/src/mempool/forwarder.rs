@@ -11,8 +11,8 @@ use curlew_table::Table;
 use curlew_types::{NodeSet, Request};
 
 use super::Batch;
+use super::recent_sum::RecentSum;
 use super::tracker::RequestTracker;
-use super::window::RecentSum;
 use crate::context::Context;
 use crate::hold_timer::HoldTimer;
 use crate::message::{BatchBody, Message};

@@ -9,14 +9,13 @@ use curlew_types::{Request, View, prefetch_requests};
 use super::capacity::Capacity;
 use super::rate_limits::RateLimits;
 use super::tracker::{RequestTracker, Tracked};
-use super::window::RecentSum;
 use crate::IdMap;
 use crate::context::Context;
 use crate::interface::{Action, Refusal};
-use crate::message::BatchBody;
 use crate::outbox::Effect;
 use crate::tuning::{LAG_TIMEOUT, REQUEST_LIFETIME};
 
+#[derive(Default)]
 pub(super) struct Ingress {
     pub tracker: RequestTracker<()>,
     /// Requests that fit `max_entry_count` only if some unproposed ones fail, each with its arrival.
@@ -24,21 +23,9 @@ pub(super) struct Ingress {
     term_entered_at: Duration,
     /// When a request last exceeded `REQUEST_LIFETIME`, unless another has been decided since.
     pub timed_out_at: Option<Duration>,
-    /// The requests that have been decided within `REQUEST_LIFETIME`.
-    receipts: RecentSum,
 }
 
 impl Ingress {
-    pub fn new() -> Self {
-        Self {
-            tracker: RequestTracker::default(),
-            deferred: IdMap::default(),
-            term_entered_at: Duration::ZERO,
-            timed_out_at: None,
-            receipts: RecentSum::new(REQUEST_LIFETIME),
-        }
-    }
-
     /// Answers the requests that are decided or refused, and returns the others. `unavailable_reason` says
     /// why this node cannot get any request decided.
     pub fn submit_requests(
@@ -115,18 +102,6 @@ impl Ingress {
         self.term_entered_at = now;
     }
 
-    /// Returns the bytes per second of the requests that have recently been decided.
-    pub fn compute_receipt_rate(&mut self, context: &Context) -> usize {
-        self.receipts.remove_expired(context);
-        let duration = context.scale_timeout(REQUEST_LIFETIME);
-        (self.receipts.get_sum() as f64 / duration.as_secs_f64()) as usize
-    }
-
-    pub fn restore_receipt_rate(&mut self, bytes_per_second: usize, now: Duration) {
-        let byte_count = bytes_per_second as f64 * REQUEST_LIFETIME.as_secs_f64();
-        self.receipts.add_amount(byte_count as usize, now);
-    }
-
     pub fn answer_decided(&mut self, context: &mut Context, safety: &Safety) {
         let Some(view) = safety.get_decided().get_view() else {
             return;
@@ -134,27 +109,7 @@ impl Ingress {
         let decided = self.tracker.remove_decided(safety.get_chain());
         if !decided.is_empty() {
             self.timed_out_at = None;
-            let sizes = (decided.iter()).map(|entry| BatchBody::measure_request(&entry.request));
-            self.receipts.add_amount(sizes.sum(), context.now);
             send_reply(context, list_requests(decided), Ok(view.clone()));
-        }
-    }
-
-    /// Refuses those of `requests` that no proposal holds. None of them has left this node.
-    pub fn refuse_as_overloaded(&mut self, context: &mut Context, requests: &[Request]) {
-        let mut refused = Vec::new();
-        for request in requests {
-            if self.tracker.is_unproposed(request) {
-                refused.extend(self.tracker.remove_request(request));
-            }
-        }
-        if !refused.is_empty() {
-            let cause = "the other nodes do not take this node's requests fast enough";
-            send_reply(
-                context,
-                list_requests(refused),
-                Err(Refusal::Overloaded(cause.into())),
-            );
         }
     }
 

@@ -18,7 +18,9 @@ impl Mempool {
         let queued_bytes = self.queue.get_byte_count() + self.verifier.get_queue_bytes();
         self.throttle.is_blocked(source, context.now)
             || (self.throttle.is_busy(source, context.now)
-                && self.proposal_queue.is_window_nearly_full(queued_bytes))
+                && self
+                    .proposal_queue
+                    .is_window_nearly_full(self.get_load(), queued_bytes))
     }
 
     pub(super) fn handle_forward(&mut self, context: &Context, sender: NodeIndex, body: BatchBody) {

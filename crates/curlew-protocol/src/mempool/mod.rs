@@ -14,12 +14,13 @@ mod proposal_queue;
 mod proposing;
 mod queue;
 mod rate_limits;
+mod recent_sum;
 mod retrieval;
+mod service_rate;
 mod store;
 mod throttle;
 mod tracker;
 mod verification;
-mod window;
 
 use std::time::Duration;
 
@@ -28,7 +29,7 @@ use curlew_safety::{ProposalChain, RateLimitState, Safety};
 use curlew_table::Table;
 use curlew_types::{Change, Cluster, Height, NodeIndex, NodeSet, Request, prefetch_requests};
 
-pub use self::admission::{Admission, AdmissionPermit, Load};
+pub use self::admission::{Admission, AdmissionPermit};
 use self::boot_requests::{BootRequests, get_max_boot_height};
 use self::capacity::Capacity;
 use self::forwarder::Forwarder;
@@ -40,16 +41,17 @@ use self::queue::VerificationQueue;
 pub(crate) use self::rate_limits::BalanceReport;
 use self::rate_limits::RateLimits;
 use self::retrieval::Retrieval;
+pub use self::service_rate::Load;
+use self::service_rate::ServiceRate;
 pub(crate) use self::store::{BatchStore, Unusable};
 use self::throttle::Throttle;
 use self::verification::{Origin, Source, Verifier};
 pub use self::verification::{VerificationJob, VerificationOutput};
-use self::window::DecidedRate;
 use crate::context::Context;
 use crate::links::Links;
 use crate::tuning::{
-    DECISION_TIMEOUT, EFFICIENT_BATCH_BYTES, LAG_TIMEOUT, OVERDUE_TIMEOUT, PEAK_BYTES_PER_SECOND,
-    REQUEST_LIFETIME, RETRY_TIMEOUT, VERIFICATION_INTERVAL, get_lane_interval, get_min_tick,
+    EFFICIENT_BATCH_BYTES, LAG_TIMEOUT, OVERDUE_TIMEOUT, REQUEST_LIFETIME, VERIFICATION_INTERVAL,
+    get_lane_interval, get_min_tick,
 };
 
 pub(crate) struct Mempool {
@@ -71,19 +73,12 @@ pub(crate) struct Mempool {
     queue: VerificationQueue,
     verifier: Verifier,
     throttle: Throttle,
-    decided_rate: DecidedRate,
-    /// At the last poll.
-    receipt_bytes_per_second: usize,
+    service_rate: ServiceRate,
     next_queue_job_at: Duration,
     /// After a small job, the lanes' batches wait until then. A signature costs less in a larger job.
     next_lane_job_at: Option<Duration>,
     /// See [`Self::is_forwarding_ignored`].
     bypassed_since: Option<Duration>,
-}
-
-/// Returns the minimum of the lane's window: a second of this node's receipts, or of an equal share of the peak.
-fn compute_min_window(cluster: &Cluster, receipt_bytes_per_second: usize) -> usize {
-    receipt_bytes_per_second.max(PEAK_BYTES_PER_SECOND / cluster.get_node_count())
 }
 
 /// Returns whether all `requests` satisfy `predicate`, which looks them up in `table`. The first usually decides.
@@ -107,17 +102,16 @@ impl Mempool {
             rate_limits: RateLimits::new(cluster),
             is_proposing: false,
             has_proposed_since_adoption: false,
-            ingress: Ingress::new(),
+            ingress: Ingress::default(),
             forward_copies: ForwardCopies::default(),
             forwarder: Forwarder::new(),
-            writer: LaneWriter::new(cluster, compute_min_window(cluster, 0)),
+            writer: LaneWriter::new(cluster),
             boot_requests: BootRequests::default(),
             retrieval: Retrieval::new(cluster),
             queue: VerificationQueue::default(),
             verifier: Verifier::default(),
             throttle: Throttle::new(cluster.get_node_count()),
-            decided_rate: DecidedRate::default(),
-            receipt_bytes_per_second: 0,
+            service_rate: ServiceRate::default(),
             next_queue_job_at: Duration::ZERO,
             next_lane_job_at: None,
             bypassed_since: None,
@@ -130,18 +124,7 @@ impl Mempool {
     }
 
     pub fn get_load(&self) -> Load {
-        Load {
-            congestion: 1.0 - self.writer.window.get_recovery(),
-            receipt_bytes_per_second: self.receipt_bytes_per_second,
-            decided_bytes_per_second: self.decided_rate.get_bytes_per_second(),
-        }
-    }
-
-    /// Sizes the windows for the `load` of the previous epoch, whose backlog arrives at once.
-    pub fn restore_load(&mut self, context: &Context, load: Load) {
-        self.receipt_bytes_per_second = load.receipt_bytes_per_second;
-        (self.ingress).restore_receipt_rate(load.receipt_bytes_per_second, context.now);
-        self.decided_rate = DecidedRate::new(load.decided_bytes_per_second, context.now);
+        self.service_rate.get_load()
     }
 
     /// See [`crate::Status::has_timed_out_request`]. It lasts until a client's retry would time out too.
@@ -257,16 +240,13 @@ impl Mempool {
             self.has_proposed_since_adoption = true;
             self.proposal_queue.restart(safety, context.now);
         }
-        if !context.backlogged_peers.is_empty() {
-            self.proposal_queue.record_congestion(context.now);
-        }
         self.retrieval = Retrieval::new(&context.cluster);
         self.queue = VerificationQueue::default();
         self.store.enter_term();
         self.lanes.enter_term(context);
         self.ingress.enter_term(context.now);
         self.writer
-            .add_late_requests(self.forwarder.enter_term(context.now));
+            .add_requests(self.forwarder.enter_term(context.now));
         self.boot_requests.enter_term(context);
     }
 
@@ -308,11 +288,6 @@ impl Mempool {
         (self.lanes).record_adoption(context, safety.get_decided().get_height());
         if let Change::Requests(requests) = change {
             self.rate_limits.charge_decided(context, requests, previous);
-            let byte_count = requests
-                .iter()
-                .map(|request| request.get_bytes().len())
-                .sum();
-            self.decided_rate.record_adoption(byte_count, context.now);
         }
     }
 
@@ -331,23 +306,18 @@ impl Mempool {
             self.submit_requests(context, safety, deferred, None);
         }
         self.ingress.poll(context, safety, &self.rate_limits);
-        self.poll_lanes(context, chain, links);
-        self.poll_windows(context, chain, links, has_quorum);
-        (self.proposal_queue.tracker).look_up_unproposed(chain, now, |_| false);
-        // A flood would keep the proposer's window full. Without one, a smaller window would only fill the lanes.
-        if self.throttle.has_busy_source(now)
-            && self
-                .lanes
-                .lags_by(context, DECISION_TIMEOUT + RETRY_TIMEOUT)
-        {
-            self.proposal_queue.record_congestion(now);
+        if self.writer.is_congested(context) {
+            self.service_rate.record_congestion(now);
         }
+        self.service_rate.poll(now);
+        self.poll_lanes(context, chain, links);
+        self.poll_forwards(context, chain, links, has_quorum);
+        (self.proposal_queue.tracker).look_up_unproposed(chain, now, |_| false);
         self.proposal_queue.remove_decided(context, chain);
-        (self.proposal_queue).update_window(context, self.decided_rate.get_bytes_per_second());
         let is_late = self.lanes.lags_by(context, LAG_TIMEOUT)
             || (self.proposal_queue.tracker.iter().next())
                 .is_some_and(|entry| context.has_expired(entry.added_at, LAG_TIMEOUT));
-        self.throttle.poll(is_late, now);
+        self.throttle.poll(is_late, self.get_load(), now);
         let boot_requests = self.boot_requests.poll(context, chain);
         if self.is_proposing {
             (self.proposal_queue).add_requests(&boot_requests, Limits::default(), now);
@@ -381,13 +351,13 @@ impl Mempool {
                 Stage::Unproposed
             }
         };
-        let rate = self.decided_rate.get_bytes_per_second();
+        let load = self.get_load();
         self.lanes
-            .poll(context, &mut self.store, links, rate, find_stage);
+            .poll(context, &mut self.store, links, load, find_stage);
         self.writer.poll(context, &mut self.lanes, &mut self.store);
     }
 
-    fn poll_windows(
+    fn poll_forwards(
         &mut self,
         context: &mut Context,
         chain: &ProposalChain,
@@ -398,10 +368,8 @@ impl Mempool {
             let delay = links.estimate_round_trip(proposer) + get_min_tick(&context.cluster);
             let (tracker, table) = (&self.ingress.tracker, chain.get_tip_table());
             let late = (self.forwarder).take_late_requests(context, tracker, table, delay);
-            self.writer.add_late_requests(late);
+            self.writer.add_requests(late);
         }
-        let expired = self.writer.take_expired_requests(context);
-        self.ingress.refuse_as_overloaded(context, &expired);
         let is_bypassed =
             self.forwarder.is_mostly_bypassed(context.now) && !self.writer.is_delayed(context);
         self.bypassed_since = is_bypassed.then(|| self.bypassed_since.unwrap_or(context.now));
@@ -410,18 +378,17 @@ impl Mempool {
             self.writer.record_missing_quorum(context.now);
             self.lanes.restart_timers(context.now);
         }
-        self.receipt_bytes_per_second = self.ingress.compute_receipt_rate(context);
-        let min_bytes = compute_min_window(&context.cluster, self.receipt_bytes_per_second);
-        self.writer.window.update_limits(context, min_bytes);
     }
 
     /// Returns when [`Self::finish_event`] has something to send, or a job to start.
     pub fn get_deadline(&self, context: &Context) -> Option<Duration> {
         let may_start_job = self.queue.get_byte_count() > 0
             && self.verifier.has_free_job(Source::Queue)
-            && !(self
-                .proposal_queue
-                .get_open_classes(context, self.verifier.get_queue_bytes()))
+            && !(self.proposal_queue.get_open_classes(
+                context,
+                self.service_rate.get_load(),
+                self.verifier.get_queue_bytes(),
+            ))
             .is_empty();
         let deadlines = [
             self.forwarder.get_deadline(),
@@ -433,7 +400,8 @@ impl Mempool {
         deadlines.into_iter().flatten().min()
     }
 
-    /// Runs after each event. `is_progressing` says that the term has certificates.
+    /// Runs after each event. `is_progressing` says that the term has certificates, and `can_build` that a
+    /// stored proposal waits only for this thread.
     pub fn finish_event(
         &mut self,
         context: &mut Context,
@@ -441,11 +409,11 @@ impl Mempool {
         links: &Links,
         is_progressing: bool,
         is_proposer_silent: bool,
+        can_build: bool,
     ) {
         // The lanes then spread and verify the requests during the election.
         if is_proposer_silent {
-            self.writer
-                .add_late_requests(self.forwarder.take_unproposed());
+            self.writer.add_requests(self.forwarder.take_unproposed());
         }
         // Forwards would add to what a term needs for its first certificate, and a lane outlasts the term.
         let requests = self.forwarder.forward_requests(
@@ -454,7 +422,7 @@ impl Mempool {
             links.get_peers(),
             is_progressing && !is_proposer_silent,
         );
-        self.writer.add_requests(requests, context.now);
+        self.writer.add_requests(requests);
         self.writer.write_batches(
             context,
             &mut self.lanes,
@@ -475,6 +443,7 @@ impl Mempool {
             }
         }
         self.start_jobs(context, chain.get_base_table());
+        (self.service_rate).set_busy(can_build || self.verifier.is_busy(), context.now);
     }
 
     fn start_jobs(&mut self, context: &mut Context, decided: &Table) {
@@ -485,9 +454,9 @@ impl Mempool {
         {
         }
         self.next_lane_job_at.take_if(|time| context.now >= *time);
-        // While the cluster lags, more jobs would take the processors from the joins and votes.
+        // Under overload, more jobs would take the processors from the joins and votes.
         while self.next_lane_job_at.is_none()
-            && (!self.lanes.lags_by(context, LAG_TIMEOUT) || verifier.is_idle(Source::Lanes))
+            && (!self.lanes.is_overloaded(context) || verifier.is_idle(Source::Lanes))
             && let byte_count @ 1.. =
                 verifier.start_job(context, decided, Source::Lanes, |context| {
                     let (owner, body) =
@@ -503,8 +472,11 @@ impl Mempool {
                 || self.queue.get_byte_count() >= EFFICIENT_BATCH_BYTES)
         {
             self.next_queue_job_at = context.now + VERIFICATION_INTERVAL;
-            let classes =
-                (self.proposal_queue).get_open_classes(context, verifier.get_queue_bytes());
+            let classes = (self.proposal_queue).get_open_classes(
+                context,
+                self.service_rate.get_load(),
+                verifier.get_queue_bytes(),
+            );
             let pop_batch = |context: &Context| self.queue.pop_batch(context, classes);
             if verifier.start_job(context, decided, Source::Queue, pop_batch) == 0 {
                 break;
@@ -520,6 +492,7 @@ impl Mempool {
         output: VerificationOutput,
     ) -> NodeSet {
         let mut sources = NodeSet::default();
+        (self.service_rate).record_verification(output.get_byte_count());
         let max_boot_height = get_max_boot_height(context, chain);
         for (origin, id, result) in self.verifier.finish_job(output) {
             if let Ok(batch) = &result {

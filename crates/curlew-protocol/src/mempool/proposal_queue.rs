@@ -11,25 +11,24 @@ use curlew_scheduling::FairQueue;
 use curlew_table::Table;
 use curlew_types::{NodeIndex, Request, prefetch_requests};
 
-use super::Batch;
 use super::capacity::Capacity;
 use super::queue::Class;
 use super::rate_limits::RateLimits;
 use super::tracker::RequestTracker;
-use super::window::Window;
+use super::{Batch, Load};
 use crate::context::Context;
 use crate::message::{BatchBody, MAX_LIST_LENGTH, MAX_PROPOSAL_BYTES};
-use crate::tuning::{
-    EFFICIENT_BATCH_BYTES, LAG_TIMEOUT, MAX_PROPOSAL_COST, PEAK_BYTES_PER_SECOND, RETRY_TIMEOUT,
-};
-
-/// Holds a step to the peak on busy hosts, or its requests would take the lanes. Two thirds of a second of the decided rate can raise it.
-const MIN_WINDOW_BYTES: usize = PEAK_BYTES_PER_SECOND / 2;
+use crate::tuning::{EFFICIENT_BATCH_BYTES, MAX_PROPOSAL_COST, RETRY_TIMEOUT};
 
 /// Returns the part of [`MAX_PROPOSAL_COST`] that `batch` takes. Its signatures are verified on other threads.
 fn compute_join_cost(batch: &Batch) -> usize {
     let requests = batch.get_requests().iter();
     (requests.map(|request| request.get_update_count() + 1)).sum()
+}
+
+/// An honest request spends only a part of its latency between the proposer and the certificate.
+fn compute_window_bytes(load: Load) -> usize {
+    load.get_window_bytes() * 5 / 8
 }
 
 /// What the proposer checks before it takes a request. Each is `None` for requests that a node has
@@ -40,6 +39,7 @@ pub(super) struct Limits<'a> {
     pub capacity: Option<Capacity<'a>>,
 }
 
+#[derive(Default)]
 pub(crate) struct ProposalQueue {
     /// Each request, with the bytes that it takes in the window.
     pub(super) tracker: RequestTracker<usize>,
@@ -52,26 +52,9 @@ pub(crate) struct ProposalQueue {
     reported: FairQueue<NodeIndex, Batch>,
     /// Those of `own_batches` that are to be sent ahead.
     unsent: Vec<Batch>,
-    /// Bounds the requests that this node sends to the voters itself, until they are decided.
-    window: Window,
+    /// Of the requests that this node sends to the voters itself.
     undecided_bytes: usize,
     decided_at: Option<Duration>,
-}
-
-impl Default for ProposalQueue {
-    fn default() -> Self {
-        Self {
-            tracker: RequestTracker::default(),
-            unbatched: Vec::new(),
-            unbatched_bytes: 0,
-            own_batches: VecDeque::new(),
-            reported: FairQueue::default(),
-            unsent: Vec::new(),
-            window: Window::new(LAG_TIMEOUT, MIN_WINDOW_BYTES),
-            undecided_bytes: 0,
-            decided_at: None,
-        }
-    }
 }
 
 impl ProposalQueue {
@@ -80,9 +63,10 @@ impl ProposalQueue {
     pub(super) fn get_open_classes(
         &self,
         context: &Context,
+        load: Load,
         verifying_bytes: usize,
     ) -> &'static [Class] {
-        if self.undecided_bytes + verifying_bytes < self.window.get_byte_count() {
+        if self.undecided_bytes + verifying_bytes < compute_window_bytes(load) {
             &[Class::Nacked, Class::Forwarded]
         } else if self.is_stalled(context) {
             &[Class::Nacked]
@@ -91,17 +75,12 @@ impl ProposalQueue {
         }
     }
 
-    pub(super) fn is_window_nearly_full(&self, queued_bytes: usize) -> bool {
-        self.undecided_bytes + queued_bytes > self.window.get_byte_count() * 3 / 4
+    pub(super) fn is_window_nearly_full(&self, load: Load, queued_bytes: usize) -> bool {
+        self.undecided_bytes + queued_bytes > compute_window_bytes(load) * 3 / 4
     }
 
     pub(super) fn is_stalled(&self, context: &Context) -> bool {
         (self.decided_at).is_none_or(|time| context.has_expired(time, RETRY_TIMEOUT))
-    }
-
-    /// Records that the links cannot carry this node's own batches, before a late certificate shows it.
-    pub fn record_congestion(&mut self, now: Duration) {
-        self.window.record_late_acknowledgment(now);
     }
 
     pub fn has_requests(&self) -> bool {
@@ -265,14 +244,8 @@ impl ProposalQueue {
     pub(super) fn remove_decided(&mut self, context: &Context, chain: &ProposalChain) {
         let decided = self.tracker.remove_decided(chain);
         if !decided.is_empty() {
-            let byte_count = decided.iter().map(|entry| entry.data).sum();
-            self.undecided_bytes -= byte_count;
-            self.window.record_acknowledgment(byte_count, context.now);
+            self.undecided_bytes -= decided.iter().map(|entry| entry.data).sum::<usize>();
             self.decided_at = Some(context.now);
         }
-    }
-
-    pub(super) fn update_window(&mut self, context: &Context, bytes_per_second: usize) {
-        (self.window).update_limits(context, MIN_WINDOW_BYTES.max(bytes_per_second * 2 / 3));
     }
 }

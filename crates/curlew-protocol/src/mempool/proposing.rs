@@ -61,7 +61,7 @@ impl Mempool {
 
     /// Records that the links cannot carry the proposer's own batches.
     pub fn record_congestion(&mut self, now: Duration) {
-        self.proposal_queue.record_congestion(now);
+        self.service_rate.record_congestion(now);
     }
 
     /// Records a takeover within the term. If this node has taken over, `last_proposal_at` is the

@@ -11,9 +11,9 @@ use curlew_table::Table;
 use curlew_types::{Author, NodeIndex, Request, prefetch_requests};
 use foldhash::HashMap;
 
-use super::Batch;
+use super::{Batch, Load};
 use crate::recent_ids::RecentIds;
-use crate::tuning::{LAG_TIMEOUT, PEAK_REQUEST_RATE};
+use crate::tuning::{LAG_TIMEOUT, PEAK_BYTES_PER_SECOND, PEAK_REQUEST_RATE};
 
 /// An operator is busy while it exceeds this rate. All busy ones together always get as much.
 const GUARANTEED_RATE: usize = PEAK_REQUEST_RATE / 10;
@@ -47,7 +47,7 @@ pub(crate) struct Throttle {
     last_block_ends: Vec<Option<Duration>>,
     /// By node: until when its lane, forwards and nacks wait.
     blocked_until: Vec<Duration>,
-    /// The requests per second of all operators together. Never below the peak load.
+    /// The requests per second of all operators together.
     limit: f64,
     busy_rate: Rate,
     other_rate: Rate,
@@ -140,7 +140,7 @@ impl Throttle {
     }
 
     /// `is_late` says that a request has waited `LAG_TIMEOUT` for its decision.
-    pub fn poll(&mut self, is_late: bool, now: Duration) {
+    pub fn poll(&mut self, is_late: bool, load: Load, now: Duration) {
         let elapsed = now - std::mem::replace(&mut self.polled_at, now);
         self.busy_rate.decay(elapsed);
         self.other_rate.decay(elapsed);
@@ -151,7 +151,10 @@ impl Throttle {
             && self.busy_rate.0 > GUARANTEED_RATE as f64
             && now >= self.next_decrease_at
         {
-            self.limit = (self.limit.min(rate) * DECREASE_FACTOR).max(PEAK_REQUEST_RATE as f64);
+            // A slow proposer must not throttle a node that has processor time to spare.
+            let peak_fraction = load.bytes_per_second / 2.0 / PEAK_BYTES_PER_SECOND as f64;
+            let min_limit = PEAK_REQUEST_RATE as f64 * peak_fraction.min(1.0);
+            self.limit = (self.limit.min(rate) * DECREASE_FACTOR).max(min_limit);
             self.next_decrease_at = now + LAG_TIMEOUT;
         }
     }
@@ -189,7 +192,7 @@ mod tests {
                     request_count += batch_size * usize::from(now > Duration::from_secs(2));
                 }
             }
-            throttle.poll(is_late, now);
+            throttle.poll(is_late, Load::default(), now);
             assert!(!throttle.is_busy(3, now));
         }
         request_count

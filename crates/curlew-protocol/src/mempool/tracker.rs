@@ -131,10 +131,6 @@ impl<T: Default> RequestTracker<T> {
         Some(entry)
     }
 
-    pub fn remove_request(&mut self, request: &Request) -> Option<Tracked<T>> {
-        self.remove(*self.sequences.get(&request.get_id())?)
-    }
-
     pub fn remove_expired(&mut self, lifetime: Duration, now: Duration) -> Vec<Tracked<T>> {
         std::iter::from_fn(|| {
             let (&sequence, oldest) = self.entries.first_key_value()?;

@@ -60,6 +60,10 @@ impl Verifier {
         self.job_counts[source as usize] == 0
     }
 
+    pub fn is_busy(&self) -> bool {
+        self.job_counts != [0; 3]
+    }
+
     pub fn get_queue_bytes(&self) -> usize {
         self.queue_bytes
     }
@@ -124,6 +128,10 @@ pub struct VerificationOutput {
 }
 
 impl VerificationOutput {
+    pub(super) fn get_byte_count(&self) -> usize {
+        self.byte_count
+    }
+
     pub fn iter_batches(&self) -> impl Iterator<Item = &Batch> {
         self.results.iter().flat_map(|(.., result)| result)
     }

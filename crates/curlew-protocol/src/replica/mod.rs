@@ -99,7 +99,6 @@ impl Replica {
     pub fn skip_fence(&mut self, previous: PreviousEpoch) {
         self.safety.skip_fence(&self.context.lend_to_safety());
         (self.pacemaker).vote_for_first_term(&self.context, previous.term);
-        self.mempool.restore_load(&self.context, previous.load);
     }
 
     fn dispatch_event(&mut self, event: Event) {
@@ -395,6 +394,7 @@ impl StateMachine for Replica {
             &self.links,
             is_progressing,
             self.pacemaker.is_proposer_silent(),
+            self.dissemination.has_backlog(),
         );
         self.collect_actions(&mut actions);
         actions

@@ -21,9 +21,9 @@ use self::repair::Repair;
 use self::reporter::Reporter;
 use self::scheduler::Scheduler;
 pub(super) use self::writer::LaneWriter;
+use super::recent_sum::RecentSum;
 use super::throttle::Throttle;
-use super::window::RecentSum;
-use super::{Batch, BatchStore};
+use super::{Batch, BatchStore, Load};
 use crate::context::Context;
 use crate::interface::Action;
 use crate::links::Links;
@@ -92,6 +92,11 @@ impl Lanes {
     /// Returns whether a batch that a quorum reported `timeout` ago was undecided at the last poll.
     pub fn lags_by(&self, context: &Context, timeout: Duration) -> bool {
         self.scheduler.lags_by(context, timeout)
+    }
+
+    /// See [`Scheduler::is_overloaded`].
+    pub fn is_overloaded(&self, context: &Context) -> bool {
+        self.scheduler.is_overloaded(context)
     }
 
     /// Returns whether the proposer has left a reported batch undecided for too long; in other lanes, as of `time`.
@@ -489,16 +494,16 @@ impl Lanes {
             }
             stage => stage,
         });
-        self.scheduler.record_decision(byte_count, now);
+        self.scheduler.record_decision(byte_count);
     }
 
-    /// `find_stage` looks up a batch's requests. `bytes_per_second` is the cluster's load.
+    /// `find_stage` looks up a batch's requests.
     pub fn poll(
         &mut self,
         context: &mut Context,
         store: &mut BatchStore,
         links: &Links,
-        bytes_per_second: usize,
+        load: Load,
         find_stage: impl Fn(&[Request]) -> Stage,
     ) {
         self.proposed_cost.remove_expired(context);
@@ -516,7 +521,7 @@ impl Lanes {
             }
             lane.look_up_requests(context, store, &find_stage);
         }
-        self.scheduler.poll(context, &self.lanes, bytes_per_second);
+        self.scheduler.poll(context, &self.lanes, load);
         if self.lags_by(context, LAG_TIMEOUT) {
             self.reporter.repeat_stale_report(context);
         }

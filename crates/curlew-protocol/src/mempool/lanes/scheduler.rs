@@ -1,7 +1,8 @@
 //! Chooses the lane batch to verify next.
 //!
 //! A verified batch is reported, and a reported one must be decided in time. So a node verifies no
-//! faster than the cluster decides, and shares that rate fairly among the lanes.
+//! more than one window ahead of the decisions, in a fair order of the lanes. A lane within an equal share of
+//! the window never waits, so a slow proposer cannot throttle it.
 
 use std::time::Duration;
 
@@ -10,22 +11,18 @@ use curlew_types::{Cluster, NodeIndex};
 
 use super::lane::Lane;
 use crate::context::Context;
-use crate::mempool::BatchStore;
 use crate::mempool::throttle::Throttle;
-use crate::mempool::window::RecentSum;
+use crate::mempool::{BatchStore, Load};
 use crate::message::BatchBody;
-use crate::tuning::{DECISION_TIMEOUT, LAG_TIMEOUT, REQUEST_LIFETIME};
+use crate::tuning::{DECISION_TIMEOUT, LAG_TIMEOUT};
 
 pub(super) struct Scheduler {
     /// Holds each lane once, and orders them by the bytes that have been verified.
     queue: FairQueue<NodeIndex, ()>,
     /// A lane may have a batch to verify.
     is_due: bool,
-    /// The window for `unsettled_bytes`.
-    decided: RecentSum,
+    load: Load,
     unsettled_bytes: usize,
-    /// A lane within this size is verified in any case, so that a slow proposer cannot throttle it.
-    share_bytes: usize,
     /// When a quorum reported the oldest unsettled batch.
     oldest_reported_at: Option<Duration>,
 }
@@ -39,9 +36,8 @@ impl Scheduler {
         Self {
             queue,
             is_due: false,
-            decided: RecentSum::new(DECISION_TIMEOUT),
+            load: Load::default(),
             unsettled_bytes: 0,
-            share_bytes: 0,
             oldest_reported_at: None,
         }
     }
@@ -51,8 +47,7 @@ impl Scheduler {
         self.is_due = true;
     }
 
-    pub fn record_decision(&mut self, byte_count: usize, now: Duration) {
-        self.decided.add_amount(byte_count, now);
+    pub fn record_decision(&mut self, byte_count: usize) {
         self.unsettled_bytes = self.unsettled_bytes.saturating_sub(byte_count);
         self.wake();
     }
@@ -62,10 +57,13 @@ impl Scheduler {
         (self.oldest_reported_at).is_some_and(|time| context.has_expired(time, timeout))
     }
 
-    /// The shares together hold `REQUEST_LIFETIME` of `bytes_per_second`.
-    pub fn poll(&mut self, context: &Context, lanes: &[Lane], bytes_per_second: usize) {
-        self.decided.remove_expired(context);
-        self.share_bytes = bytes_per_second * REQUEST_LIFETIME.as_secs() as usize / lanes.len();
+    /// Returns whether the cluster lags, and this node has no processor time to spare.
+    pub fn is_overloaded(&self, context: &Context) -> bool {
+        self.load.is_saturated() && self.lags_by(context, LAG_TIMEOUT)
+    }
+
+    pub fn poll(&mut self, context: &Context, lanes: &[Lane], load: Load) {
+        self.load = load;
         let entries = lanes.iter().flat_map(Lane::iter_unsettled);
         self.oldest_reported_at = entries.clone().filter_map(|entry| entry.reported_at).min();
         // A batch that a faulty owner has given to few nodes never settles.
@@ -91,10 +89,11 @@ impl Scheduler {
             return None;
         }
         let quorum = context.cluster.get_quorum();
+        let window_bytes = self.load.get_window_bytes();
         // With the faulty nodes' reports, `quorum - f` can be a quorum for another node, which times the batch.
-        let min_holder_count = match self.lags_by(context, LAG_TIMEOUT) {
+        let min_holder_count = match self.is_overloaded(context) {
             true => quorum,
-            false if self.unsettled_bytes < self.decided.get_sum() => 0,
+            false if self.unsettled_bytes < window_bytes => 0,
             false => quorum - context.cluster.get_max_faulty_count(),
         };
         let mut id = None;
@@ -107,7 +106,7 @@ impl Scheduler {
                 .filter(|entry| {
                     entry.holders.len() >= min_holder_count
                         || lane.count_unsettled_bytes(..entry.header.position) == 0
-                        || lane.count_unsettled_bytes(..) <= self.share_bytes
+                        || lane.count_unsettled_bytes(..) <= window_bytes / lanes.len()
                 })
                 .map(|entry| entry.header.batch_id);
             id.is_some()

@@ -1,4 +1,4 @@
-//! Writes this node's own lane, paced by a quorum's reports.
+//! Writes this node's own lane. The admission window bounds it.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -9,7 +9,6 @@ use super::Lanes;
 use super::lane::{Lane, MAX_LANE_BYTES};
 use crate::context::Context;
 use crate::hold_timer::HoldTimer;
-use crate::mempool::window::Window;
 use crate::mempool::{Batch, BatchStore};
 use crate::message::{BatchBody, BatchId, LaneHeader, MAX_LANE_LENGTH, Message};
 use crate::tuning::{
@@ -31,19 +30,15 @@ struct OwnBatch {
 }
 
 pub(in crate::mempool) struct LaneWriter {
-    /// Forwarded requests that are late. They go first, and are not refused.
-    late: VecDeque<Request>,
-    /// The other requests, each with its arrival.
-    queued: VecDeque<(Request, Duration)>,
+    queued: VecDeque<Request>,
     next_batch_at: Duration,
     /// Zero before the first batch.
     last_position: u64,
     /// From the first batch that is not settled.
     unsettled: VecDeque<OwnBatch>,
-    pub window: Window,
     /// A delay before this time was caused by a missing quorum.
     quorum_lacked_at: Duration,
-    /// When a quorum's reports were last late, a request found no room, a link was full, or a poll was late.
+    /// When a quorum's reports were last late, a link was full, or a poll was late.
     delayed_at: Option<Duration>,
     next_header_at: Duration,
     /// For each region, the node that has asked to be its forwarder, and when.
@@ -71,14 +66,12 @@ pub(super) fn stretch_interval(interval: Duration, is_delayed: bool) -> Duration
 }
 
 impl LaneWriter {
-    pub fn new(cluster: &Cluster, min_window_bytes: usize) -> Self {
+    pub fn new(cluster: &Cluster) -> Self {
         Self {
-            late: VecDeque::new(),
             queued: VecDeque::new(),
             next_batch_at: Duration::ZERO,
             last_position: 0,
             unsettled: VecDeque::new(),
-            window: Window::new(DECISION_TIMEOUT, min_window_bytes),
             quorum_lacked_at: Duration::ZERO,
             delayed_at: None,
             next_header_at: Duration::ZERO,
@@ -87,26 +80,25 @@ impl LaneWriter {
         }
     }
 
-    pub fn add_requests(&mut self, requests: Vec<Request>, now: Duration) {
-        (self.queued).extend(requests.into_iter().map(|request| (request, now)));
-    }
-
-    pub fn add_late_requests(&mut self, requests: Vec<Request>) {
-        self.late.extend(requests);
-    }
-
-    /// Removes and returns the requests that have found no room in the window in time.
-    pub fn take_expired_requests(&mut self, context: &Context) -> Vec<Request> {
-        let is_expired = |(_, time): &mut (_, _)| context.has_expired(*time, DECISION_TIMEOUT);
-        let expired = std::iter::from_fn(|| Some(self.queued.pop_front_if(is_expired)?.0));
-        expired
-            .inspect(|_| self.delayed_at = Some(context.now))
-            .collect()
+    pub fn add_requests(&mut self, requests: Vec<Request>) {
+        self.queued.extend(requests);
     }
 
     /// Returns whether the links or the other nodes have recently been slow to take this lane's batches.
     pub fn is_delayed(&self, context: &Context) -> bool {
         (self.delayed_at).is_some_and(|time| context.now < time + HOLD_INTERVAL)
+    }
+
+    /// Returns whether a full link keeps a batch from a quorum. Late reports alone may be due to noisy hosts.
+    pub fn is_congested(&self, context: &Context) -> bool {
+        !context.backlogged_peers.is_empty() && self.has_late_batch(context)
+    }
+
+    fn has_late_batch(&self, context: &Context) -> bool {
+        (self.unsettled.iter().find(|own| !own.is_acknowledged)).is_some_and(|own| {
+            let started_at = own.written_at.max(self.quorum_lacked_at);
+            context.has_expired(started_at, DECISION_TIMEOUT + RETRY_TIMEOUT)
+        })
     }
 
     pub fn record_delay(&mut self, now: Duration) {
@@ -115,32 +107,21 @@ impl LaneWriter {
 
     pub fn record_missing_quorum(&mut self, now: Duration) {
         self.quorum_lacked_at = now;
-        self.window.forget_late_acknowledgment();
     }
 
     /// Returns when [`Self::write_batches`] has requests.
     pub fn get_deadline(&self) -> Option<Duration> {
-        (!self.late.is_empty() || !self.queued.is_empty()).then_some(self.next_batch_at)
+        (!self.queued.is_empty()).then_some(self.next_batch_at)
     }
 
     fn get_base(&self) -> u64 {
         (self.unsettled.front()).map_or(self.last_position, |own| own.position - 1)
     }
 
-    /// Returns the bytes by which the lane is below its limits.
+    /// Returns the bytes by which the lane is below `MAX_LANE_BYTES`.
     fn compute_free_bytes(&self) -> usize {
-        let (mut unsettled_bytes, mut unacknowledged_bytes) = (0, 0);
-        for own in &self.unsettled {
-            let byte_count = own.batch.get_body().get_byte_count();
-            unsettled_bytes += byte_count;
-            unacknowledged_bytes += byte_count * usize::from(!own.is_acknowledged);
-        }
-        let window_bytes = self.window.get_byte_count();
-        // A second window covers the time until a decision. The minimum covers a change of proposer.
-        let max_unsettled_bytes =
-            MAX_LANE_BYTES.min(2 * window_bytes + self.window.get_min_bytes());
-        (window_bytes.saturating_sub(unacknowledged_bytes))
-            .min(max_unsettled_bytes.saturating_sub(unsettled_bytes))
+        let sizes = (self.unsettled.iter()).map(|own| own.batch.get_body().get_byte_count());
+        MAX_LANE_BYTES.saturating_sub(sizes.sum())
     }
 
     /// Positions start at the wall clock, so those of an earlier process are lower. If the clock has
@@ -150,7 +131,7 @@ impl LaneWriter {
             let position = (lane.get_highest_position()).saturating_add(RESTART_POSITION_GAP);
             self.last_position = position.max(context.unix_us);
             for own in self.unsettled.drain(..) {
-                self.late.extend(own.batch.get_requests().iter().cloned());
+                self.queued.extend(own.batch.get_requests().iter().cloned());
             }
         }
     }
@@ -160,15 +141,6 @@ impl LaneWriter {
         for own in self.unsettled.iter_mut().filter(|own| !own.is_acknowledged) {
             own.is_acknowledged = lane.is_settled(own.position)
                 || (lane.get_entry(own.position)).is_some_and(|entry| entry.reported_at.is_some());
-            let started_at = own.written_at.max(self.quorum_lacked_at);
-            if context.has_expired(started_at, DECISION_TIMEOUT + RETRY_TIMEOUT) {
-                self.delayed_at = Some(context.now);
-                self.window.record_late_acknowledgment(context.now);
-            }
-            if !own.is_acknowledged {
-                break;
-            }
-            (self.window).record_acknowledgment(own.batch.get_body().get_byte_count(), context.now);
         }
         while (self
             .unsettled
@@ -184,7 +156,7 @@ impl LaneWriter {
         is_needed: impl Fn(&Request) -> bool,
     ) -> Vec<Request> {
         let (mut requests, mut byte_count) = (Vec::new(), 0);
-        while let Some(next) = (self.late.front()).or(self.queued.front().map(|(next, _)| next)) {
+        while let Some(next) = self.queued.front() {
             if is_needed(next) {
                 let next_bytes = BatchBody::measure_request(next);
                 if byte_count >= free_bytes
@@ -195,14 +167,12 @@ impl LaneWriter {
                 byte_count += next_bytes;
                 requests.push(next.clone());
             }
-            if self.late.pop_front().is_none() {
-                self.queued.pop_front();
-            }
+            self.queued.pop_front();
         }
         requests
     }
 
-    /// Sends what fits the window to this region, and to one of `peers` in each other region.
+    /// Sends the queued requests to this region, and to one of `peers` in each other region.
     pub fn write_batches(
         &mut self,
         context: &mut Context,
@@ -298,7 +268,7 @@ impl LaneWriter {
     /// Sends a header to the nodes that have not reported a late batch, so that they fetch it or report
     /// again. An idle lane ends with a header whose base lets every node drop its batches.
     pub fn poll(&mut self, context: &mut Context, lanes: &mut Lanes, store: &mut BatchStore) {
-        if !context.backlogged_peers.is_empty() {
+        if !context.backlogged_peers.is_empty() || self.has_late_batch(context) {
             self.delayed_at = Some(context.now);
         }
         if self.last_position == 0 {

@@ -351,7 +351,7 @@ impl Mempool {
                 Stage::Unproposed
             }
         };
-        let load = self.get_load();
+        let mut load = self.get_load(); if crate::tuning::knob("BS", 0.0) > 0.0 && self.throttle.has_busy_source(now) { load.headroom = 1.0; }
         self.lanes
             .poll(context, &mut self.store, links, load, find_stage);
         self.writer.poll(context, &mut self.lanes, &mut self.store);
@@ -442,6 +442,7 @@ impl Mempool {
                 (self.proposal_queue).add_reported_batch(batch, decided, &mut limits, context.now);
             }
         }
+        if self.is_proposing { self.proposal_queue.update_lane_budget(chain, self.service_rate.get_load()); }
         self.start_jobs(context, chain.get_base_table());
         (self.service_rate).set_busy(can_build || self.verifier.is_busy(), context.now);
     }

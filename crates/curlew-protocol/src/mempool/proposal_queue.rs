@@ -28,7 +28,7 @@ fn compute_join_cost(batch: &Batch) -> usize {
 
 /// An honest request spends only a part of its latency between the proposer and the certificate.
 fn compute_window_bytes(load: Load) -> usize {
-    load.get_window_bytes() * 5 / 8
+    (load.get_window_bytes() as f64 * crate::tuning::knob("PW", 0.625)) as usize
 }
 
 /// What the proposer checks before it takes a request. Each is `None` for requests that a node has
@@ -54,6 +54,8 @@ pub(crate) struct ProposalQueue {
     unsent: Vec<Batch>,
     /// Of the requests that this node sends to the voters itself.
     undecided_bytes: usize,
+    lane_budget: usize,
+    chain_lane_bytes: usize,
     decided_at: Option<Duration>,
 }
 
@@ -76,7 +78,7 @@ impl ProposalQueue {
     }
 
     pub(super) fn is_window_nearly_full(&self, load: Load, queued_bytes: usize) -> bool {
-        self.undecided_bytes + queued_bytes > compute_window_bytes(load) * 3 / 4
+        self.undecided_bytes + queued_bytes > (compute_window_bytes(load) as f64 * crate::tuning::knob("NF", 0.75)) as usize
     }
 
     pub(super) fn is_stalled(&self, context: &Context) -> bool {
@@ -84,11 +86,11 @@ impl ProposalQueue {
     }
 
     pub fn has_requests(&self) -> bool {
-        !self.unbatched.is_empty() || !self.own_batches.is_empty() || !self.reported.is_empty()
+        !self.unbatched.is_empty() || !self.own_batches.is_empty() || (!self.reported.is_empty() && self.lane_budget > 0)
     }
 
     pub fn is_proposal_full(&self) -> bool {
-        self.own_batches.iter().map(|(_, cost)| cost).sum::<usize>() + self.reported.get_size()
+        self.own_batches.iter().map(|(_, cost)| cost).sum::<usize>() + self.reported.get_size() * usize::from(self.lane_budget > 0)
             >= MAX_PROPOSAL_COST
     }
 
@@ -179,7 +181,9 @@ impl ProposalQueue {
     }
 
     fn pop_reported(&mut self) -> Option<(Batch, usize)> {
-        let (owner, batch) = self.reported.pop_item()?;
+        if self.lane_budget == 0 { return None; }
+ let (owner, batch) = self.reported.pop_item()?;
+ self.lane_budget = self.lane_budget.saturating_sub(batch.get_body().get_byte_count());
         let cost = compute_join_cost(&batch);
         self.reported.charge_flow(owner, cost as u64);
         Some((batch, cost))
@@ -215,7 +219,8 @@ impl ProposalQueue {
     /// voters hold most of them, and go into one proposal, since the voters would nack a part.
     pub fn restart(&mut self, safety: &Safety, now: Duration) {
         let mut previous = std::mem::take(self);
-        let reported = Vec::from_iter(std::iter::from_fn(|| previous.pop_reported()));
+        previous.lane_budget = usize::MAX;
+ let reported = Vec::from_iter(std::iter::from_fn(|| previous.pop_reported()));
         let decided = safety.get_decided().get_table();
         let unproposed =
             (previous.own_batches.iter().chain(&reported)).map(|(batch, cost)| (batch, *cost));
@@ -239,6 +244,12 @@ impl ProposalQueue {
             (self.tracker).insert(request, Some(chain.get_tip_height()), now);
         }
         self.decided_at = Some(now);
+    }
+
+    pub(super) fn update_lane_budget(&mut self, chain: &ProposalChain, load: Load) {
+        let uncertified: usize = chain.get_batches().values().map(|b| b.get_body().get_byte_count()).sum();
+        let window = (load.get_window_bytes() as f64 * crate::tuning::knob("CW", 100.0)) as usize;
+        self.lane_budget = window.saturating_sub(uncertified.saturating_sub(self.undecided_bytes));
     }
 
     pub(super) fn remove_decided(&mut self, context: &Context, chain: &ProposalChain) {

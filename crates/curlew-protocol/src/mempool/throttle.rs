@@ -62,7 +62,7 @@ impl Throttle {
             charged_ids: RecentIds::new(PEAK_REQUEST_RATE),
             last_block_ends: vec![None; node_count],
             blocked_until: vec![Duration::ZERO; node_count],
-            limit: INITIAL_LIMIT,
+            limit: INITIAL_LIMIT * crate::tuning::knob("IL", 1.0),
             busy_rate: Rate::default(),
             other_rate: Rate::default(),
             next_decrease_at: Duration::ZERO,

@@ -59,7 +59,7 @@ impl Scheduler {
 
     /// Returns whether the cluster lags, and this node has no processor time to spare.
     pub fn is_overloaded(&self, context: &Context) -> bool {
-        self.load.is_saturated() && self.lags_by(context, LAG_TIMEOUT)
+        (self.load.is_saturated() || crate::tuning::knob("SAT", 0.0) > 0.0) && self.lags_by(context, LAG_TIMEOUT)
     }
 
     pub fn poll(&mut self, context: &Context, lanes: &[Lane], load: Load) {
@@ -93,7 +93,7 @@ impl Scheduler {
         // With the faulty nodes' reports, `quorum - f` can be a quorum for another node, which times the batch.
         let min_holder_count = match self.is_overloaded(context) {
             true => quorum,
-            false if self.unsettled_bytes < window_bytes => 0,
+            false if (self.unsettled_bytes as f64) < window_bytes as f64 * crate::tuning::knob("VW", 1.0) => 0,
             false => quorum - context.cluster.get_max_faulty_count(),
         };
         let mut id = None;
@@ -101,10 +101,10 @@ impl Scheduler {
             let lane = &lanes[usize::from(owner)];
             id = (lane.find_unverified(store))
                 .filter(|entry| {
-                    entry.holders.len() >= quorum || !throttle.is_blocked(owner, context.now)
+                    entry.holders.len() >= quorum || !(throttle.is_blocked(owner, context.now) || (crate::tuning::knob("BL", 0.0) > 0.0 && throttle.is_busy(owner, context.now) && lane.count_unsettled_bytes(..entry.header.position) > 0 && self.oldest_reported_at.is_some_and(|time| context.has_expired(time, LAG_TIMEOUT))))
                 })
                 .filter(|entry| {
-                    entry.holders.len() >= min_holder_count
+                    entry.holders.len() >= if crate::tuning::knob("BO", 0.0) > 0.0 && throttle.is_busy(owner, context.now) { quorum } else { min_holder_count }
                         || lane.count_unsettled_bytes(..entry.header.position) == 0
                         || lane.count_unsettled_bytes(..) <= window_bytes / lanes.len()
                 })

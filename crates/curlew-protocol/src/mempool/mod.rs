@@ -245,6 +245,7 @@ impl Mempool {
             self.proposal_queue.restart(safety, context.now);
         }
         self.retrieval = Retrieval::new(&context.cluster);
+ self.retrieval.set_rate(&context.cluster, self.service_rate.get_load());
         self.queue = VerificationQueue::default();
         self.store.enter_term();
         self.lanes.enter_term(context);
@@ -442,7 +443,12 @@ impl Mempool {
                 rates: Some(&self.rate_limits),
                 capacity: Some(Capacity::new(context, chain.get_tip_table())),
             };
-            for batch in self.lanes.take_reported(&self.store) {
+            let mut deferred: NodeSet = self.lanes.get_proposable().iter().filter(|owner| crate::tuning::knob("DB", 0.0) > 0.0 && self.throttle.was_blocked(Flow::Lane(*owner), context.now)).collect();
+            if !deferred.is_empty() && !self.proposal_queue.is_stalled(context) && (self.proposal_queue.tracker.get_cost() as f64) * 10.0 < self.service_rate.get_load().get_window_bytes() as f64 * crate::tuning::knob("DB", 0.0) {
+                let chosen = rand::seq::IteratorRandom::choose(deferred.iter(), &mut context.rng).unwrap();
+                deferred -= NodeSet::from_node(chosen);
+            }
+            for batch in self.lanes.take_reported(&self.store, deferred) {
                 let decided = chain.get_base_table();
                 (self.proposal_queue).add_reported_batch(batch, decided, &mut limits, context.now);
             }

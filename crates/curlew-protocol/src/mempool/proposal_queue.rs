@@ -230,7 +230,8 @@ impl ProposalQueue {
         for (batch, cost) in undecided.chain(unproposed) {
             if cost == 0 || !batch.is_dominated_by(decided) {
                 for request in batch.get_requests() {
-                    self.tracker.insert(request, None, now);
+                    let entry = self.tracker.insert(request, None, now);
+ if crate::tuning::knob("RW", 0.0) > 0.0 && entry.data == 0 { entry.data = BatchBody::measure_request(request); self.undecided_bytes += entry.data; }
                 }
                 self.own_batches.push_back((batch.clone(), cost));
             }

@@ -47,6 +47,12 @@ impl Retrieval {
         }
     }
 
+    pub fn set_rate(&mut self, cluster: &Cluster, load: crate::Load) {
+        if crate::tuning::knob("NR", 0.0) > 0.0 {
+        let rate = (load.bytes_per_second * crate::tuning::knob("NR", 0.0)) as usize / cluster.get_node_count();
+        self.nack_buckets.fill(TokenBucket::new(rate, get_nack_bytes(cluster))); }
+    }
+
     fn get_needed(&mut self, id: BatchId, named_at: Duration) -> &mut NeededBatch {
         self.needed.entry(id).or_insert_with(|| NeededBatch {
             named_at,

@@ -76,7 +76,7 @@ impl Throttle {
             charged_ids: RecentIds::new(PEAK_REQUEST_RATE),
             last_block_ends: HashMap::default(),
             blocked_until: HashMap::default(),
-            limit: INITIAL_LIMIT,
+            limit: INITIAL_LIMIT * crate::tuning::knob("IL", 1.0),
             busy_rate: Rate::default(),
             other_rate: Rate::default(),
             next_decrease_at: Duration::ZERO,
@@ -99,7 +99,7 @@ impl Throttle {
 
     /// Returns whether `source` has recently exceeded its rate.
     pub(super) fn was_blocked(&self, source: Flow, now: Duration) -> bool {
-        (self.last_block_ends.get(&source)).is_some_and(|time| now < *time + LAG_TIMEOUT)
+        (self.last_block_ends.get(&source)).is_some_and(|time| now < *time + LAG_TIMEOUT.mul_f64(crate::tuning::knob("WB", 1.0)))
     }
 
     /// Returns whether a flow has recently had to wait.

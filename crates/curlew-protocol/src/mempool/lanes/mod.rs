@@ -89,6 +89,8 @@ impl Lanes {
         self.forks.keys().copied().collect()
     }
 
+    pub fn get_proposable(&self) -> NodeSet { self.proposable }
+
     pub fn get_awaited_height(&self) -> Option<Height> {
         self.awaited_height
     }
@@ -433,9 +435,10 @@ impl Lanes {
     }
 
     /// Returns the verified batches that a quorum has reported, each once since the proposer changed.
-    pub fn take_reported(&mut self, store: &BatchStore) -> Vec<(NodeIndex, Batch)> {
+    pub fn take_reported(&mut self, store: &BatchStore, deferred: NodeSet) -> Vec<(NodeIndex, Batch)> {
         let mut batches = Vec::new();
-        for owner in std::mem::take(&mut self.proposable).iter() {
+ let owners = self.proposable - deferred; self.proposable -= owners;
+        for owner in owners.iter() {
             self.lanes[usize::from(owner)].take_reported(
                 store,
                 self.proposer_change_count,

@@ -86,7 +86,7 @@ impl Scheduler {
             let lane = &lanes[usize::from(owner)];
             id = (lane.find_unverified(store))
                 .filter(|entry| {
-                    entry.holders.len() >= quorum
+                    (entry.holders.len() >= quorum && crate::tuning::knob("QO", 1.0) > 0.0)
                         || !throttle.is_blocked(Flow::Lane(owner), context.now)
                 })
                 .filter(|entry| {

@@ -30,7 +30,7 @@ impl Mempool {
             self.forward_copies.push_copy(sender, body, context.now);
         } else if self.is_proposing
             && body.get_byte_count() <= MAX_BATCH_BYTES
-            && !self.must_wait(context, sender)
+            && !self.must_wait(context, sender) && !(crate::tuning::knob("FW", 0.0) > 0.0 && self.throttle.is_active() && self.lanes.lags_by(context, crate::tuning::LAG_TIMEOUT) && (self.throttle.was_blocked(Flow::Lane(sender), context.now) || crate::tuning::knob("FA", 0.0) > 0.0))
         {
             (self.queue).push_batch(Class::Forwarded, sender, body, context.now);
         }
@@ -94,6 +94,7 @@ impl Mempool {
         let length = nack.batch_ids.len().max(nack.batches.len());
         check_format(length <= MAX_LIST_LENGTH, "a nack exceeds MAX_LIST_LENGTH")?;
         if self.is_proposing {
+ if crate::tuning::knob("FW", 0.0) > 1.0 && self.throttle.is_blocked(Flow::Lane(sender), context.now) { return Ok(()); }
             // While certificates form without the sender, its batches can wait. A stall ends an honest
             // sender's block, since its windows close and nacks are then not charged.
             if self

@@ -467,7 +467,7 @@ impl Mempool {
         self.next_lane_job_at.take_if(|time| context.now >= *time);
         // Under overload, more jobs would take the processors from the joins and votes.
         while self.next_lane_job_at.is_none()
-            && (!self.lanes.is_overloaded(context) || verifier.is_idle(Source::Lanes))
+            && (crate::tuning::knob("OJ", 1.0) == 0.0 || !self.lanes.is_overloaded(context) || verifier.is_idle(Source::Lanes))
             && let byte_count @ 1.. =
                 verifier.start_job(context, decided, Source::Lanes, |context| {
                     let (owner, body) =

@@ -176,7 +176,7 @@ impl Throttle {
             // A slow proposer must not throttle a node that has processor time to spare.
             let peak_fraction = load.bytes_per_second / 2.0 / PEAK_BYTES_PER_SECOND as f64;
             let min_limit = PEAK_REQUEST_RATE as f64 * peak_fraction.min(1.0);
-            self.limit = (self.limit.min(rate) * DECREASE_FACTOR).max(min_limit);
+            self.limit = (self.limit.min(rate) * DECREASE_FACTOR).max(min_limit * crate::tuning::knob("ML", 1.0));
             self.next_decrease_at = now + LAG_TIMEOUT;
         }
     }

@@ -232,8 +232,9 @@ impl Simulator {
             queues.inbox.set_proposer(status.proposer);
             running.admission.set_load(status.load);
             if curlew_protocol::tuning::knob("DUMP", 0.0) > 0.0 && now.as_millis() > 14000 {
+if now.as_secs_f64() > 14.0 + curlew_protocol::tuning::knob("STOP", 99.0) { std::process::exit(0); }
                 let d = queues.processor.dump();
-                eprintln!("{:.2} n{index} p{:?} inbox {}k api {} adm {} ver {} win {} permits {} pend {} C {:.0} h {:.1} {:?}", now.as_secs_f64() - 14.0, status.proposer, queues.inbox.get_total_queued_bytes() >> 10, d[2], d[5], d[6], running.admission.get_window() / 11, running.permits.len(), status.pending_request_count, status.load.bytes_per_second / 110.0, status.load.headroom, status.complaint);
+                eprintln!("{:.2} n{index} p{:?} inbox {}k mesh {} proto {} ver {} win {} permits {} pend {} C {:.0} h {:.1} {:?}", now.as_secs_f64() - 14.0, Some((status.term, status.proposer.unwrap_or(0))).map(|(a, b)| format!("{a}/{b}")).unwrap(), queues.inbox.get_total_queued_bytes() >> 10, d[1], d[0], d[6], running.admission.get_window() / 11, running.permits.len(), status.pending_request_count, status.load.bytes_per_second / 110.0, status.load.headroom, status.complaint);
             }
             let peers @ [stream, bulk] = [Priority::Stream, Priority::Bulk].map(|priority| {
                 (queues.send_queues.iter())

@@ -145,14 +145,16 @@ impl Lanes {
             };
             let is_timed = |entry: &&Entry| entry.stage == Stage::Unproposed || !is_starting;
             lane.iter_unsettled().find(is_timed).is_some_and(|entry| {
-                has_expired(entry, self.restarted_at, timeout)
+                let r = has_expired(entry, self.restarted_at, timeout)
                     || (has_built_proposals
                         && entry.stage == Stage::Unproposed
                         && has_expired(
                             entry,
                             self.restarted_at.max(self.full_proposal_at),
                             proposal_timeout,
-                        ))
+                        ));
+ if r && crate::tuning::knob("DUMP", 0.0) > 0.0 { eprintln!("OD t{} n{} owner {owner} proposed {} age {} term_age {} bytes {} blocked_ever {}", context.get_term(), context.node, entry.stage != Stage::Unproposed, (context.now - entry.reported_at.unwrap()).as_millis(), (context.now - self.restarted_at).as_millis(), entry.byte_count, throttle.is_busy(Flow::Lane(owner), context.now)); }
+ r
             })
         })
     }

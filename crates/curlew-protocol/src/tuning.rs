@@ -154,3 +154,13 @@ pub fn get_repair_rate(cluster: &Cluster) -> usize {
 pub fn get_nack_bytes(cluster: &Cluster) -> usize {
     (get_repair_rate(cluster) as f64 * RETRY_TIMEOUT.as_secs_f64()) as usize
 }
+
+pub fn knob(name: &str, default: f64) -> f64 {
+    static KNOBS: std::sync::LazyLock<Vec<(String, f64)>> = std::sync::LazyLock::new(|| {
+        let text = std::env::var("K").unwrap_or_default();
+        (text.split(',').filter_map(|pair| pair.split_once('=')))
+            .map(|(name, value)| (name.to_owned(), value.parse().unwrap()))
+            .collect()
+    });
+    (KNOBS.iter().rfind(|(other, _)| other == name)).map_or(default, |(_, value)| *value)
+}

@@ -231,6 +231,10 @@ impl Simulator {
             let status = running.machine.get_status();
             queues.inbox.set_proposer(status.proposer);
             running.admission.set_load(status.load);
+            if curlew_protocol::tuning::knob("DUMP", 0.0) > 0.0 && now.as_millis() > 14000 {
+                let d = queues.processor.dump();
+                eprintln!("{:.2} n{index} p{:?} inbox {}k api {} adm {} ver {} win {} permits {} pend {} C {:.0} h {:.1} {:?}", now.as_secs_f64() - 14.0, status.proposer, queues.inbox.get_total_queued_bytes() >> 10, d[2], d[5], d[6], running.admission.get_window() / 11, running.permits.len(), status.pending_request_count, status.load.bytes_per_second / 110.0, status.load.headroom, status.complaint);
+            }
             let peers @ [stream, bulk] = [Priority::Stream, Priority::Bulk].map(|priority| {
                 (queues.send_queues.iter())
                     .filter_map(|(peer, queue)| queue.is_congested(priority, now).then_some(*peer))
@@ -257,7 +261,13 @@ impl Simulator {
             Event::Message { from, .. } => Some(from),
             _ => None,
         };
+        let is_dump = curlew_protocol::tuning::knob("EV", 0.0) > 0.0 && self.now.as_millis() > 14000;
+        let kind = is_dump.then(|| match &event {
+            Event::Message { bytes, .. } => (format!("{:?}", curlew_protocol::message::Message::decode(bytes).map(|m| std::mem::discriminant(&m)).ok()), bytes.len()),
+            Event::Timer => ("Timer".into(), 0), Event::Submit(_) => ("Submit".into(), 0), Event::Verified(_) => ("Verified".into(), 0), _ => ("Other".into(), 0),
+        });
         let (result, cost) = costs::measure_cost(|| self.handle_event(index, event));
+        if let Some((kind, len)) = kind { eprintln!("EV {} {index} {kind} {} {len}", self.now.as_secs() - 14, cost.elapsed_time.as_micros()); }
         let Some(output) = result? else {
             return Ok(());
         };

@@ -74,6 +74,10 @@ impl<T> Processor<T> {
         });
     }
 
+    pub fn dump(&self) -> Vec<u32> {
+        self.queues.iter().map(|q| (q.iter().map(|w| w.remaining_s).sum::<f64>() * 1000.0) as u32).collect()
+    }
+
     pub fn is_idle(&self, pool: Pool) -> bool {
         self.queues[pool as usize].is_empty()
     }

@@ -78,6 +78,7 @@ impl Scheduler {
         // With the faulty nodes' reports, `quorum - f` can be a quorum for another node, which times the batch.
         let min_holder_count = match self.load.is_saturated() {
             false => 0,
+ true if self.load.bytes_per_second < crate::tuning::knob("SC", 0.0) => 0,
             true if self.lags_by(context, LAG_TIMEOUT) => quorum,
             true => quorum - context.cluster.get_max_faulty_count(),
         };

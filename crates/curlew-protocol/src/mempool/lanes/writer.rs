@@ -91,7 +91,7 @@ impl LaneWriter {
 
     /// Returns whether a full link keeps a batch from a quorum. Late reports alone may be due to noisy hosts.
     pub fn is_congested(&self, context: &Context) -> bool {
-        !context.backlogged_peers.is_empty() && self.has_late_batch(context)
+        !context.backlogged_peers.is_empty() && (self.unsettled.iter().find(|own| !own.is_acknowledged)).is_some_and(|own| context.has_expired(own.written_at.max(self.quorum_lacked_at), DELTA.mul_f64(crate::tuning::knob("LL", 7.0))))
     }
 
     fn has_late_batch(&self, context: &Context) -> bool {

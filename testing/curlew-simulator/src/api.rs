@@ -114,6 +114,9 @@ impl Simulator {
         let excess_ids = (requests.extract_if(.., is_excess))
             .map(|request| request.get_id())
             .collect();
+        for request in &requests {
+            (running.signature_cache).insert_signature(&request.get_signature());
+        }
         let refusal = Refusal::Overloaded("the admission window is full".into());
         self.send_responses(index, excess_ids, Err(refusal))?;
         let ((), cost) = costs::measure_cost(|| costs::charge_operator_signatures(requests.len()));

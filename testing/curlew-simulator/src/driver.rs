@@ -94,13 +94,18 @@ impl Simulator {
                 self.run_after_work(index, Pool::Jobs, cost, task)?;
             }
             Task::Verify(job) => {
-                let (output, cost) = costs::measure_cost(|| {
+                let Some(running) = &mut self.processes[usize::from(index)].running else {
+                    return Ok(());
+                };
+                let run_job = || {
                     costs::charge_time(costs::DECODED_BYTE * job.get_byte_count() as u32);
                     match &mut self.shared_batches {
                         Some(batches) => batches.run_job(job, self.now),
                         None => job.run(),
                     }
-                });
+                };
+                let (output, cost) =
+                    costs::measure_cost(|| running.signature_cache.run_with_cache(run_job));
                 let task = Task::Deliver(Box::new(Event::Verified(output)));
                 self.run_after_work(index, Pool::Verification, cost, task)?;
             }

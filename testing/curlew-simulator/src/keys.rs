@@ -305,8 +305,7 @@ impl Verifier for ChecksumScheme {
     }
 
     fn verify_operator_signatures(&self, signatures: &[OperatorSignature]) -> bool {
-        costs::charge_operator_signatures(signatures.len());
-        !self.checks_operators
+        let is_valid = !self.checks_operators
             || signatures.iter().all(|signed| {
                 signed.signature
                     == self.sign_message(
@@ -314,7 +313,9 @@ impl Verifier for ChecksumScheme {
                         Domain::OperatorRequest,
                         &signed.message,
                     )
-            })
+            });
+        crate::resources::signature_cache::charge_verification(signatures, is_valid);
+        is_valid
     }
 
     fn aggregate_votes(&self, signatures: &[BlsSignature]) -> Option<BlsSignature> {

@@ -16,6 +16,7 @@ use rand::RngExt;
 
 use super::engine::Task;
 use super::resources::Queues;
+use super::resources::signature_cache::SignatureCache;
 use super::{ProcessIndex, SimulatedDisk, Simulator, Usage};
 use crate::byzantine::{Control, FaultyNode};
 
@@ -53,6 +54,7 @@ pub(super) struct Running {
     pub admission: Admission,
     /// Each with the time of its admission.
     pub permits: HashMap<RequestId, (AdmissionPermit, Duration)>,
+    pub signature_cache: SignatureCache,
     pub storage: Storage,
     pub snapshot_writer: Option<SnapshotWriter>,
     pub unsynced_records: Vec<LogRecord>,
@@ -183,6 +185,7 @@ impl Simulator {
             queues,
             admission: Admission::new(self.config.node_count),
             permits: HashMap::new(),
+            signature_cache: SignatureCache::default(),
             storage,
             snapshot_writer: None,
             unsynced_records: Vec::new(),

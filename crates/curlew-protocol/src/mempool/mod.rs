@@ -106,7 +106,7 @@ impl Mempool {
             boot_requests: BootRequests::default(),
             retrieval: Retrieval::new(cluster),
             queue: VerificationQueue::default(),
-            verifier: Verifier::new(),
+            verifier: Verifier::default(),
             throttle: Throttle::new(cluster.get_node_count()),
             decided_rate: DecidedRate::default(),
             receipt_bytes_per_second: 0,
@@ -191,7 +191,6 @@ impl Mempool {
         requests: Vec<Request>,
         unavailable_reason: Option<String>,
     ) {
-        self.verifier.cache_requests(&requests);
         let admitted = (self.ingress).submit_requests(
             context,
             safety,

@@ -1,27 +1,21 @@
 //! Decodes, deduplicates and verifies batches off the protocol thread.
 
 use std::fmt;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::Arc;
 
 use curlew_table::Table;
 use curlew_types::{
-    Cluster, NodeIndex, Request, WireRequest, prefetch_requests, remove_redundant_requests,
-    verify_requests,
+    Cluster, NodeIndex, WireRequest, prefetch_requests, remove_redundant_requests, verify_requests,
 };
 
 use rand::RngExt;
 
 use super::Batch;
-use crate::IdMap;
 use crate::context::Context;
 use crate::interface::Action;
 use crate::message::{BatchBody, BatchId};
 use crate::misbehavior::{Misbehavior, check_format};
-use crate::recent_ids::RecentIds;
 use crate::tuning::MAX_BATCH_BYTES;
-
-/// About one second of the peak load. Older copies are recognized as decided instead.
-const CACHE_GENERATION_BYTES: usize = 6 << 20;
 
 /// Each [`Source`] has this many jobs, so none can starve another.
 const MAX_JOB_COUNT: usize = 3;
@@ -48,34 +42,9 @@ pub(super) enum Origin {
     Lane(Option<NodeIndex>),
 }
 
-/// The requests that this node has recently verified, shared by its jobs.
-#[derive(Clone)]
-struct VerifiedCache(Arc<Mutex<RecentIds<Request>>>);
-
-impl VerifiedCache {
-    pub fn new() -> Self {
-        Self(Arc::new(Mutex::new(RecentIds::new(CACHE_GENERATION_BYTES))))
-    }
-
-    fn lock(&self) -> MutexGuard<'_, RecentIds<Request>> {
-        self.0.lock().expect("a panic stops the process")
-    }
-
-    pub fn insert_all<'a>(&self, requests: impl IntoIterator<Item = &'a Request>) {
-        let mut cache = self.lock();
-        for request in requests {
-            cache.insert(
-                request.get_id(),
-                request.clone(),
-                request.get_memory_bytes(),
-            );
-        }
-    }
-}
-
 /// Starts the jobs, and counts those that run.
+#[derive(Default)]
 pub(super) struct Verifier {
-    cache: VerifiedCache,
     /// By source.
     job_counts: [usize; 3],
     /// The input size of the running jobs of [`Source::Queue`].
@@ -83,18 +52,6 @@ pub(super) struct Verifier {
 }
 
 impl Verifier {
-    pub fn new() -> Self {
-        Self {
-            cache: VerifiedCache::new(),
-            job_counts: [0; 3],
-            queue_bytes: 0,
-        }
-    }
-
-    pub fn cache_requests(&self, requests: &[Request]) {
-        self.cache.insert_all(requests);
-    }
-
     pub fn has_free_job(&self, source: Source) -> bool {
         self.job_counts[source as usize] < MAX_JOB_COUNT
     }
@@ -133,7 +90,6 @@ impl Verifier {
             cluster: context.cluster.clone(),
             decided: decided.clone(),
             sample_index: context.rng.random::<u32>() as usize,
-            cache: self.cache.clone(),
             inputs,
         }));
         true
@@ -154,7 +110,6 @@ pub struct VerificationJob {
     decided: Table,
     /// A secret random number.
     sample_index: usize,
-    cache: VerifiedCache,
     inputs: Vec<(Origin, BatchBody)>,
 }
 
@@ -215,17 +170,15 @@ impl VerificationJob {
         .collect();
         // One check spans all batches. Only after a failure does each get its own.
         let all_requests = decoded.iter().flatten().flat_map(|(requests, _)| requests);
-        let all_verified = self.verify_once(all_requests).ok();
+        let mut all_verified =
+            verify_requests(all_requests.cloned().collect(), &self.cluster).map(Vec::into_iter);
         let results = (self.inputs.iter().zip(decoded)).map(|((origin, body), decoded)| {
             let build_batch = || {
                 let (requests, request_count) = decoded?;
-                let verified = match &all_verified {
-                    Some(verified) => verified,
-                    None => &self.verify_once(requests.iter())?,
+                let requests = match &mut all_verified {
+                    Ok(verified) => verified.take(requests.len()).collect(),
+                    Err(_) => verify_requests(requests, &self.cluster)?,
                 };
-                let requests: Vec<Request> = (requests.iter())
-                    .map(|request| verified[&request.get_id()].clone())
-                    .collect();
                 Ok(if requests.len() == request_count {
                     Batch::from_parts(body.clone(), requests)
                 } else {
@@ -283,28 +236,6 @@ impl VerificationJob {
             Origin::Lane(_) => false,
         })
     }
-
-    /// Returns all of `requests` by id. Checks the signatures of those that are not in the cache.
-    fn verify_once<'a>(
-        &self,
-        requests: impl Iterator<Item = &'a WireRequest>,
-    ) -> curlew_types::Result<IdMap<Request>> {
-        let (mut verified, mut unverified) = (IdMap::default(), IdMap::default());
-        let cache = self.cache.lock();
-        for request in requests {
-            let id = request.get_id();
-            if let Some(cached) = cache.get(&id) {
-                verified.insert(id, cached.clone());
-            } else {
-                unverified.insert(id, request.clone());
-            }
-        }
-        drop(cache);
-        let added = verify_requests(unverified.into_values().collect(), &self.cluster)?;
-        self.cache.insert_all(&added);
-        verified.extend(added.into_iter().map(|request| (request.get_id(), request)));
-        Ok(verified)
-    }
 }
 
 impl fmt::Debug for VerificationJob {
@@ -331,7 +262,6 @@ mod tests {
             decided: Table::default().join_records(decided.iter_records()),
             source: Source::Store,
             sample_index: 0,
-            cache: VerifiedCache::new(),
             inputs: bodies.map(|body| (Origin::Proposed, body)).into(),
         };
         let results = job.run().results;
@@ -354,7 +284,6 @@ mod tests {
             decided: Table::default(),
             source: Source::Lanes,
             sample_index: 0,
-            cache: VerifiedCache::new(),
             inputs: vec![
                 (Origin::Lane(Some(1)), body.clone()),
                 (Origin::Forwarded(1), body),

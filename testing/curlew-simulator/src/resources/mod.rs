@@ -4,6 +4,7 @@ pub(super) mod costs;
 mod hosts;
 mod processor;
 mod send_queue;
+pub(super) mod signature_cache;
 mod steal;
 
 use std::collections::BTreeMap;

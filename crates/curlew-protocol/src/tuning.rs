@@ -86,20 +86,26 @@ pub const MIN_PLACEMENT_GAIN: Duration = multiply_delta(0.05);
 
 /// Lower bounds on the mean interval between proposals: see [`get_min_tick`].
 const MIN_TICK: Duration = multiply_delta(0.1);
-const TICK_PER_NODE: Duration = Duration::from_micros(250);
+const TICK_PER_NODE: Duration = Duration::from_micros(160);
 const TICK_PER_HOST_NODE: Duration = Duration::from_micros(375);
 /// Requests and proposals compete for a host's cores, so the tick is at least this long for each unit
 /// of cost that the host's nodes together handle per second, up to `MAX_LOAD_TICK`.
 pub const TICK_PER_HOST_COST_RATE: Duration = Duration::from_nanos(7);
 pub const MAX_LOAD_TICK: Duration = multiply_delta(0.3);
 
+/// These bound the rates at which the proposer receives forwards and reports.
+const FORWARD_INTERVAL_PER_NODE: Duration = Duration::from_micros(60);
+const LANE_INTERVAL_PER_NODE: Duration = Duration::from_micros(250);
+
 /// A region has this many aggregators while none is proven, and never more.
 pub const MAX_REGION_AGGREGATOR_COUNT: usize = 3;
 /// A message around a cut link takes this many random paths, since a forwarder may be faulty.
 pub const FORWARDER_COUNT: usize = 2;
 
-/// The largest request that is forwarded. The proposer sends a batch of this size ahead of the tick. A
-/// verification job of this size starts at once, and a smaller one of forwards after [`VERIFICATION_INTERVAL`].
+/// The proposer sends a batch of this size ahead of the tick. Voters verify it in one job.
+pub const SEND_AHEAD_BYTES: usize = 32 << 10;
+/// The largest request that is forwarded. A verification job of this size starts at once, and a smaller one
+/// of forwards after [`VERIFICATION_INTERVAL`].
 pub const EFFICIENT_BATCH_BYTES: usize = 16 << 10;
 pub const VERIFICATION_INTERVAL: Duration = multiply_delta(0.01);
 /// The load that a cluster is sized for: 20,000 requests of one update each second.
@@ -108,7 +114,7 @@ pub const PEAK_BYTES_PER_SECOND: usize = PEAK_REQUEST_RATE * 110;
 /// The admission window holds what was decided in this time. It exceeds the latency of a busy host, or of a
 /// cluster with `f` silent nodes, which would otherwise shrink the windows without any queue.
 pub const TARGET_LATENCY: Duration = multiply_delta(6.5);
-/// The cost that one proposal adds at most, so that its join delays no keep-alive.
+/// The updates and requests that one proposal adds at most, so that its join delays no keep-alive.
 pub const MAX_PROPOSAL_COST: usize = 16_000;
 /// The bytes per second that all nodes together may nack.
 const REPAIR_BYTES_PER_SECOND: usize = 8 << 20;
@@ -120,20 +126,24 @@ pub fn get_min_tick(cluster: &Cluster) -> Duration {
         .max(TICK_PER_HOST_NODE * count_host_nodes(cluster) as u32)
 }
 
-/// Returns the interval between a node's forwards, and between its reports to the proposer. It bounds
-/// the proposer's message rate.
+/// Returns the interval between a node's forwards.
 pub fn get_forward_interval(cluster: &Cluster) -> Duration {
-    TICK_PER_NODE * cluster.get_node_count() as u32
+    FORWARD_INTERVAL_PER_NODE * cluster.get_node_count() as u32
+}
+
+/// Returns the interval between a node's reports to the proposer.
+pub fn get_lane_interval(cluster: &Cluster) -> Duration {
+    MIN_TICK.max(LANE_INTERVAL_PER_NODE * cluster.get_node_count() as u32)
 }
 
 /// Returns the interval between the batches of a lane. Every node checks a signature for each.
 pub fn get_batch_interval(cluster: &Cluster) -> Duration {
-    POLL_INTERVAL.max(get_forward_interval(cluster) * 3 / 2)
+    POLL_INTERVAL.max(get_lane_interval(cluster) * 3 / 2)
 }
 
 /// Returns the interval between a node's reports to all nodes.
 pub fn get_report_interval(cluster: &Cluster) -> Duration {
-    REPAIR_TIMEOUT.max(get_forward_interval(cluster) * 4)
+    REPAIR_TIMEOUT.max(get_lane_interval(cluster) * 4)
 }
 
 /// Returns the largest number of nodes that share one IP address.

@@ -50,7 +50,7 @@ use crate::links::Links;
 use crate::recent_ids::RecentIds;
 use crate::tuning::{
     DECISION_TIMEOUT, EFFICIENT_BATCH_BYTES, LAG_TIMEOUT, OVERDUE_TIMEOUT, PEAK_BYTES_PER_SECOND,
-    REQUEST_LIFETIME, RETRY_TIMEOUT, VERIFICATION_INTERVAL, get_min_tick,
+    REQUEST_LIFETIME, RETRY_TIMEOUT, VERIFICATION_INTERVAL, get_lane_interval, get_min_tick,
 };
 
 /// A request that was proposed before these is found in the table instead.
@@ -81,6 +81,8 @@ pub(crate) struct Mempool {
     /// The heights at which the chain took its most recent requests.
     proposed_heights: RecentIds<Height>,
     next_queue_job_at: Duration,
+    /// After a small job, the lanes' batches wait until then. A signature costs less in a larger job.
+    next_lane_job_at: Option<Duration>,
     /// See [`Self::is_forwarding_ignored`].
     bypassed_since: Option<Duration>,
 }
@@ -112,6 +114,7 @@ impl Mempool {
             receipt_bytes_per_second: 0,
             proposed_heights: RecentIds::new(PROPOSED_ID_COUNT),
             next_queue_job_at: Duration::ZERO,
+            next_lane_job_at: None,
             bypassed_since: None,
         }
     }
@@ -421,6 +424,7 @@ impl Mempool {
             self.writer.get_deadline(),
             self.lanes.get_deadline(),
             may_start_job.then_some(self.next_queue_job_at),
+            self.next_lane_job_at,
         ];
         deadlines.into_iter().flatten().min()
     }
@@ -471,14 +475,22 @@ impl Mempool {
 
     fn start_jobs(&mut self, context: &mut Context, decided: &Table) {
         let (verifier, store) = (&mut self.verifier, &mut self.store);
-        while verifier.start_job(context, decided, Source::Store, |_| store.take_unverified()) {}
+        while verifier.start_job(context, decided, Source::Store, |_| store.take_unverified()) > 0 {
+        }
+        self.next_lane_job_at.take_if(|time| context.now >= *time);
         // While the cluster lags, more jobs would take the processors from the joins and votes.
-        while (!self.lanes.lags_by(context, LAG_TIMEOUT) || verifier.is_idle(Source::Lanes))
-            && verifier.start_job(context, decided, Source::Lanes, |context| {
-                let (owner, body) = self.lanes.take_unverified(context, store, &self.throttle)?;
-                Some((Origin::Lane(Some(owner)), body))
-            })
-        {}
+        while self.next_lane_job_at.is_none()
+            && (!self.lanes.lags_by(context, LAG_TIMEOUT) || verifier.is_idle(Source::Lanes))
+            && let byte_count @ 1.. =
+                verifier.start_job(context, decided, Source::Lanes, |context| {
+                    let (owner, body) =
+                        self.lanes.take_unverified(context, store, &self.throttle)?;
+                    Some((Origin::Lane(Some(owner)), body))
+                })
+        {
+            self.next_lane_job_at = (byte_count < EFFICIENT_BATCH_BYTES)
+                .then(|| context.now + get_lane_interval(&context.cluster) / 3);
+        }
         while self.queue.get_byte_count() > 0
             && (context.now >= self.next_queue_job_at
                 || self.queue.get_byte_count() >= EFFICIENT_BATCH_BYTES)
@@ -486,9 +498,8 @@ impl Mempool {
             self.next_queue_job_at = context.now + VERIFICATION_INTERVAL;
             let classes =
                 (self.proposal_queue).get_open_classes(context, verifier.get_queue_bytes());
-            if !verifier.start_job(context, decided, Source::Queue, |context| {
-                self.queue.pop_batch(context, classes)
-            }) {
+            let pop_batch = |context: &Context| self.queue.pop_batch(context, classes);
+            if verifier.start_job(context, decided, Source::Queue, pop_batch) == 0 {
                 break;
             }
         }

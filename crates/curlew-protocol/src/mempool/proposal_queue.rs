@@ -20,11 +20,17 @@ use super::window::Window;
 use crate::context::Context;
 use crate::message::{BatchBody, MAX_LIST_LENGTH, MAX_PROPOSAL_BYTES};
 use crate::tuning::{
-    EFFICIENT_BATCH_BYTES, LAG_TIMEOUT, MAX_PROPOSAL_COST, PEAK_BYTES_PER_SECOND, RETRY_TIMEOUT,
+    LAG_TIMEOUT, MAX_PROPOSAL_COST, PEAK_BYTES_PER_SECOND, RETRY_TIMEOUT, SEND_AHEAD_BYTES,
 };
 
 /// Holds a step to the peak on busy hosts, or its requests would take the lanes. Two thirds of a second of the decided rate can raise it.
 const MIN_WINDOW_BYTES: usize = PEAK_BYTES_PER_SECOND / 2;
+
+/// Returns the part of [`MAX_PROPOSAL_COST`] that `batch` takes. Its signatures are verified on other threads.
+fn compute_join_cost(batch: &Batch) -> usize {
+    let requests = batch.get_requests().iter();
+    (requests.map(|request| request.get_update_count() + 1)).sum()
+}
 
 /// What the proposer checks before it takes a request. Each is `None` for requests that a node has
 /// voted for: no certificate may form without them.
@@ -143,7 +149,7 @@ impl ProposalQueue {
                 self.push_unbatched(request, now);
             }
         }
-        if self.unbatched_bytes >= EFFICIENT_BATCH_BYTES {
+        if self.unbatched_bytes >= SEND_AHEAD_BYTES {
             self.build_batches();
         }
         self.tracker.get_request_count() > previous_count
@@ -175,8 +181,7 @@ impl ProposalQueue {
         if !is_complete {
             (added.into_iter()).for_each(|request| self.push_unbatched(request, now));
         } else if !added.is_empty() {
-            self.reported
-                .push_item(owner, 0, batch.compute_cost(), batch);
+            (self.reported).push_item(owner, 0, compute_join_cost(&batch), batch);
         }
     }
 
@@ -184,7 +189,7 @@ impl ProposalQueue {
         self.unbatched_bytes = 0;
         for batch in Batch::split_requests(self.unbatched.drain(..)) {
             self.own_batches
-                .push_back((batch.clone(), batch.compute_cost()));
+                .push_back((batch.clone(), compute_join_cost(&batch)));
             self.unsent.push(batch);
         }
     }
@@ -196,7 +201,7 @@ impl ProposalQueue {
 
     fn pop_reported(&mut self) -> Option<(Batch, usize)> {
         let (owner, batch) = self.reported.pop_item()?;
-        let cost = batch.compute_cost();
+        let cost = compute_join_cost(&batch);
         self.reported.charge_flow(owner, cost as u64);
         Some((batch, cost))
     }

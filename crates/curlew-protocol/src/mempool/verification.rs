@@ -64,14 +64,14 @@ impl Verifier {
         self.queue_bytes
     }
 
-    /// Returns whether `source` had a free job, and `take_input` any input for it.
+    /// Returns the size of the job's input, or 0 if `source` has no free job or `take_input` no input.
     pub fn start_job(
         &mut self,
         context: &mut Context,
         decided: &Table,
         source: Source,
         mut take_input: impl FnMut(&Context) -> Option<(Origin, BatchBody)>,
-    ) -> bool {
+    ) -> usize {
         let (mut inputs, mut byte_count) = (Vec::new(), 0);
         while self.has_free_job(source)
             && byte_count < MAX_BATCH_BYTES
@@ -81,7 +81,7 @@ impl Verifier {
             inputs.push((origin, body));
         }
         if inputs.is_empty() {
-            return false;
+            return 0;
         }
         self.job_counts[source as usize] += 1;
         self.queue_bytes += byte_count * usize::from(matches!(source, Source::Queue));
@@ -92,7 +92,7 @@ impl Verifier {
             sample_index: context.rng.random::<u32>() as usize,
             inputs,
         }));
-        true
+        byte_count
     }
 
     pub fn finish_job(&mut self, output: VerificationOutput) -> Vec<BatchResult> {

@@ -135,8 +135,8 @@ mod tests {
         for (node_count, host_count, expected_tick_ms) in [
             (16, 16, 10),
             (16, 1, 10),
-            (120, 120, 30),
-            (120, 24, 30),
+            (120, 120, 19),
+            (120, 24, 19),
             (120, 1, 45),
         ] {
             let get_address = |node: u8| ([192, 0, 2, node % host_count], u16::from(node)).into();

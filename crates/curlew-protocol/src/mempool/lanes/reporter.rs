@@ -11,7 +11,7 @@ use super::lane::Lane;
 use super::writer::stretch_interval;
 use crate::context::Context;
 use crate::message::{LaneReport, Message};
-use crate::tuning::{LAG_TIMEOUT, get_min_tick, get_report_interval};
+use crate::tuning::{LAG_TIMEOUT, get_lane_interval, get_report_interval};
 
 #[derive(Default)]
 pub(super) struct Reporter {
@@ -60,7 +60,7 @@ impl Reporter {
         let mut to = NodeSet::from_iter(context.get_proposer()) & context.get_other_nodes();
         self.is_proposer_report_due = false;
         self.next_proposer_report_at =
-            now + stretch_interval(get_min_tick(&context.cluster), is_delayed);
+            now + stretch_interval(get_lane_interval(&context.cluster), is_delayed);
         if self.is_broadcast_due && now >= self.next_broadcast_at {
             (self.changed, self.is_broadcast_due) = (NodeSet::default(), false);
             self.next_broadcast_at =

@@ -1,20 +1,22 @@
 //! Hands the protocol's replies to the API thread that builds receipts.
 
+use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::Instant;
 
-use crossbeam_channel::{Receiver, Sender};
 use curlew_protocol::Refusal;
 use curlew_types::{RequestId, View};
+use parking_lot::Mutex;
 
 type Reply = (Vec<RequestId>, Result<View, Refusal>);
 
 /// Bounded by the admission window, since a request leaves it only when its reply is received.
-pub(crate) struct PendingReplies(Sender<Reply>, Receiver<Reply>);
+/// A `crossbeam_channel` receiver would yield before it sleeps, and on a busy host wait for a whole time slice.
+pub(crate) struct PendingReplies(Sender<Reply>, Mutex<Receiver<Reply>>);
 
 impl Default for PendingReplies {
     fn default() -> Self {
-        let (sender, receiver) = crossbeam_channel::unbounded();
-        Self(sender, receiver)
+        let (sender, receiver) = channel();
+        Self(sender, Mutex::new(receiver))
     }
 }
 
@@ -25,6 +27,7 @@ impl PendingReplies {
     }
 
     pub fn receive_reply(&self, deadline: Instant) -> Option<Reply> {
-        self.1.recv_deadline(deadline).ok()
+        let timeout = deadline.saturating_duration_since(Instant::now());
+        self.1.lock().recv_timeout(timeout).ok()
     }
 }

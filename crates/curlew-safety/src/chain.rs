@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use curlew_table::Table;
-use curlew_types::{Adoption, Certificate, Change, Hash, Header, Height, View};
+use curlew_types::{Adoption, Certificate, Change, Hash, Header, Height, Request, View};
 
 use crate::Batch;
 use crate::IdMap;
@@ -75,6 +75,19 @@ impl ProposalChain {
             base_root: self.base_table.get_root(),
             table: &entry.table,
             batches: &self.batches,
+        })
+    }
+
+    /// Returns the lowest height whose table dominates `request`.
+    pub fn find_dominating_height(&self, request: &Request) -> Option<Height> {
+        request.is_dominated_by(self.get_tip_table()).then(|| {
+            if request.is_dominated_by(&self.base_table) {
+                return self.base_height;
+            }
+            let is_below = |entry: &Entry| !request.is_dominated_by(&entry.table);
+            self.entries[self.entries.partition_point(is_below)]
+                .header
+                .height
         })
     }
 

@@ -17,7 +17,6 @@ use crate::{Error, Result};
     Eq,
     PartialOrd,
     Ord,
-    Hash,
     BorshSerialize,
     BorshDeserialize,
     Serialize,
@@ -30,6 +29,14 @@ impl Hash {
     /// Returns the SHA-256 digest of `bytes`.
     pub fn compute(bytes: &[u8]) -> Self {
         Self(Sha256::digest(bytes).into())
+    }
+}
+
+/// Half of a digest already has no collisions, and a hasher takes it in one step.
+impl std::hash::Hash for Hash {
+    #[inline]
+    fn hash<H: std::hash::Hasher>(&self, hasher: &mut H) {
+        hasher.write_u128(u128::from_le_bytes(self.0.as_chunks().0[0]));
     }
 }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use curlew_safety::Safety;
 use curlew_table::Table;
-use curlew_types::{Height, Request, View, prefetch_requests};
+use curlew_types::{Request, View, prefetch_requests};
 
 use super::capacity::Capacity;
 use super::rate_limits::RateLimits;
@@ -15,7 +15,6 @@ use crate::context::Context;
 use crate::interface::{Action, Refusal};
 use crate::message::BatchBody;
 use crate::outbox::Effect;
-use crate::recent_ids::RecentIds;
 use crate::tuning::{LAG_TIMEOUT, REQUEST_LIFETIME};
 
 pub(super) struct Ingress {
@@ -47,7 +46,6 @@ impl Ingress {
         context: &mut Context,
         safety: &Safety,
         rate_limits: &RateLimits,
-        proposed_heights: &RecentIds<Height>,
         mut requests: Vec<Request>,
         unavailable_reason: Option<String>,
     ) -> Vec<Request> {
@@ -75,7 +73,7 @@ impl Ingress {
                 (self.deferred.entry(request.get_id())).or_insert((request.clone(), context.now));
                 return false;
             }
-            let height = proposed_heights.get(&request.get_id()).copied();
+            let height = safety.get_chain().find_dominating_height(request);
             self.tracker.insert(request, height, context.now);
             true
         });

@@ -26,7 +26,7 @@ use std::time::Duration;
 pub(crate) use curlew_safety::Batch;
 use curlew_safety::{ProposalChain, RateLimitState, Safety};
 use curlew_table::Table;
-use curlew_types::{Change, Cluster, Height, NodeIndex, NodeSet, Request};
+use curlew_types::{Change, Cluster, Height, NodeIndex, NodeSet, Request, prefetch_requests};
 
 pub use self::admission::{Admission, AdmissionPermit, Load};
 use self::boot_requests::{BootRequests, get_max_boot_height};
@@ -47,14 +47,10 @@ pub use self::verification::{VerificationJob, VerificationOutput};
 use self::window::DecidedRate;
 use crate::context::Context;
 use crate::links::Links;
-use crate::recent_ids::RecentIds;
 use crate::tuning::{
     DECISION_TIMEOUT, EFFICIENT_BATCH_BYTES, LAG_TIMEOUT, OVERDUE_TIMEOUT, PEAK_BYTES_PER_SECOND,
     REQUEST_LIFETIME, RETRY_TIMEOUT, VERIFICATION_INTERVAL, get_lane_interval, get_min_tick,
 };
-
-/// A request that was proposed before these is found in the table instead.
-const PROPOSED_ID_COUNT: usize = 14_000;
 
 pub(crate) struct Mempool {
     store: BatchStore,
@@ -78,8 +74,6 @@ pub(crate) struct Mempool {
     decided_rate: DecidedRate,
     /// At the last poll.
     receipt_bytes_per_second: usize,
-    /// The heights at which the chain took its most recent requests.
-    proposed_heights: RecentIds<Height>,
     next_queue_job_at: Duration,
     /// After a small job, the lanes' batches wait until then. A signature costs less in a larger job.
     next_lane_job_at: Option<Duration>,
@@ -90,6 +84,18 @@ pub(crate) struct Mempool {
 /// Returns the minimum of the lane's window: a second of this node's receipts, or of an equal share of the peak.
 fn compute_min_window(cluster: &Cluster, receipt_bytes_per_second: usize) -> usize {
     receipt_bytes_per_second.max(PEAK_BYTES_PER_SECOND / cluster.get_node_count())
+}
+
+/// Returns whether all `requests` satisfy `predicate`, which looks them up in `table`. The first usually decides.
+fn check_all_requests(
+    table: &Table,
+    requests: &[Request],
+    predicate: impl Fn(&Request) -> bool,
+) -> bool {
+    requests.first().is_none_or(&predicate) && {
+        prefetch_requests(table, requests.iter().map(|request| &**request));
+        requests.iter().all(predicate)
+    }
 }
 
 impl Mempool {
@@ -112,7 +118,6 @@ impl Mempool {
             throttle: Throttle::new(cluster.get_node_count()),
             decided_rate: DecidedRate::default(),
             receipt_bytes_per_second: 0,
-            proposed_heights: RecentIds::new(PROPOSED_ID_COUNT),
             next_queue_job_at: Duration::ZERO,
             next_lane_job_at: None,
             bypassed_since: None,
@@ -198,7 +203,6 @@ impl Mempool {
             context,
             safety,
             &self.rate_limits,
-            &self.proposed_heights,
             requests,
             unavailable_reason,
         );
@@ -264,9 +268,6 @@ impl Mempool {
 
     /// Records that the chain's new tip, at `height`, holds `batches`.
     pub fn record_proposal(&mut self, batches: &[Batch], height: Height, now: Duration) {
-        for request in batches.iter().flat_map(Batch::get_requests) {
-            self.proposed_heights.insert(request.get_id(), height, 1);
-        }
         let (lane_batches, own_batches): (Vec<_>, Vec<_>) =
             (batches.iter().cloned()).partition(|batch| self.store.is_in_lane(&batch.get_id()));
         let tracker = &mut self.ingress.tracker;
@@ -282,7 +283,6 @@ impl Mempool {
 
     /// Records that the chain has dropped its entries.
     pub fn forget_proposals(&mut self) {
-        self.proposed_heights = RecentIds::new(PROPOSED_ID_COUNT);
         self.ingress.tracker.forget_proposals();
         self.proposal_queue.tracker.forget_proposals();
         self.lanes.forget_proposals();
@@ -369,9 +369,9 @@ impl Mempool {
                 || (!self.ingress.tracker.contains(request) && is_dropped(request, &capacities[0]))
         };
         let find_stage = |requests: &[Request]| {
-            if requests.iter().all(is_settled) {
+            if check_all_requests(decided, requests, is_settled) {
                 Stage::Settled
-            } else if requests.iter().all(is_proposed) {
+            } else if check_all_requests(tip, requests, is_proposed) {
                 Stage::Proposed(chain.get_tip_height())
             } else {
                 Stage::Unproposed

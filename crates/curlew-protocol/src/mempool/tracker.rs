@@ -200,12 +200,7 @@ impl<T: Default> RequestTracker<T> {
             else {
                 continue;
             };
-            if entry.request.is_dominated_by(chain.get_tip_table()) {
-                let height = if entry.request.is_dominated_by(chain.get_base_table()) {
-                    chain.get_base_height()
-                } else {
-                    chain.get_tip_height()
-                };
+            if let Some(height) = chain.find_dominating_height(&entry.request) {
                 entry.proposed_height = Some(height);
                 self.proposed.entry(height).or_default().push(sequence);
             } else if is_dropped(entry) {

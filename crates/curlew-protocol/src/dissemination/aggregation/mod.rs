@@ -288,10 +288,13 @@ impl Aggregation {
         }
 
         let parts: Vec<_> = round.votes.select(voters).chain(published).collect();
-        self.verification_count += 1;
-        let partial = PartialCertificate::aggregate(&parts, &self.cluster)
-            .and_then(|partial| partial.verify(&self.cluster).map(|()| partial))
-            .map_err(|_| InvalidAggregate)?;
+        let partial =
+            PartialCertificate::aggregate(&parts, &self.cluster).map_err(|_| InvalidAggregate)?;
+        // A sum of valid signatures is valid.
+        if !round.votes.are_verified(voters) {
+            self.verification_count += 1;
+            (partial.verify(&self.cluster)).map_err(|_| InvalidAggregate)?;
+        }
         round.partials.insert(self.node, partial.clone(), true);
         round.publication_count += 1;
         round.has_published_early |= now < publish_at;

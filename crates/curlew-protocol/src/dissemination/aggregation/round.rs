@@ -38,6 +38,10 @@ impl Parts {
             .filter_map(move |(sender, part)| senders.contains(*sender).then_some(part))
     }
 
+    pub fn are_verified(&self, senders: NodeSet) -> bool {
+        (senders - self.verified).is_empty()
+    }
+
     /// Returns the senders whose part may go into an aggregate.
     pub fn get_usable_senders(&self, suspects: NodeSet) -> NodeSet {
         (self.senders - suspects) | self.verified

@@ -495,7 +495,7 @@ impl Mempool {
             && (context.now >= self.next_queue_job_at
                 || self.queue.get_byte_count() >= EFFICIENT_BATCH_BYTES)
         {
-            self.next_queue_job_at = context.now + VERIFICATION_INTERVAL;
+            self.next_queue_job_at = context.now + VERIFICATION_INTERVAL * crate::tuning::get_xp(5, 1) as u32;
             let classes =
                 (self.proposal_queue).get_open_classes(context, verifier.get_queue_bytes());
             let pop_batch = |context: &Context| self.queue.pop_batch(context, classes);

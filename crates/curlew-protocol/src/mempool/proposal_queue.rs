@@ -149,7 +149,7 @@ impl ProposalQueue {
                 self.push_unbatched(request, now);
             }
         }
-        if self.unbatched_bytes >= SEND_AHEAD_BYTES {
+        if self.unbatched_bytes >= crate::tuning::get_xp(1, SEND_AHEAD_BYTES as u64 >> 10) as usize * 1024 {
             self.build_batches();
         }
         self.tracker.get_request_count() > previous_count

@@ -37,20 +37,29 @@ impl Ingress {
         unavailable_reason: Option<String>,
     ) -> Vec<Request> {
         requests.retain(|request| !self.deferred.contains_key(&request.get_id()));
+        let chain = safety.get_chain();
+        let table = chain.get_tip_table();
+        prefetch_requests(table, requests.iter().map(|request| &**request));
+        let find_height = |request| (chain.find_dominating_height(&request), request);
+        let mut requests = Vec::from_iter(requests.into_iter().map(find_height));
         if let Some(view) = safety.get_decided().get_view() {
-            prefetch_requests(view.get_table(), requests.iter().map(|request| &**request));
-            let decided =
-                requests.extract_if(.., |request| request.is_dominated_by(view.get_table()));
-            send_reply(context, decided, Ok(view.clone()));
+            let decided = requests.extract_if(.., |(height, request)| {
+                height.is_some() && request.is_dominated_by(view.get_table())
+            });
+            send_reply(
+                context,
+                decided.map(|(_, request)| request),
+                Ok(view.clone()),
+            );
         }
-        requests.retain(|request| !self.tracker.contains(request));
+        requests.retain(|(_, request)| !self.tracker.contains(request));
         if let Some(reason) = unavailable_reason {
+            let requests = requests.into_iter().map(|(_, request)| request);
             send_reply(context, requests, Err(Refusal::Unavailable(reason)));
             return Vec::new();
         }
-        let table = safety.get_chain().get_tip_table();
         let mut capacity = Capacity::new(context, table);
-        requests.retain(|request| {
+        requests.retain(|(height, request)| {
             let result = self.check_limits(context, table, rate_limits, request);
             if let Err(refusal) = result {
                 send_reply(context, [request.clone()], Err(refusal));
@@ -60,11 +69,10 @@ impl Ingress {
                 (self.deferred.entry(request.get_id())).or_insert((request.clone(), context.now));
                 return false;
             }
-            let height = safety.get_chain().find_dominating_height(request);
-            self.tracker.insert(request, height, context.now);
+            self.tracker.insert(request, *height, context.now);
             true
         });
-        requests
+        requests.into_iter().map(|(_, request)| request).collect()
     }
 
     /// Returns the deferred requests whose predecessors are all proposed or refused.

@@ -31,12 +31,46 @@ impl<T> Tracked<T> {
     }
 }
 
+/// Values by ascending sequence number. A removed one keeps its slot until all earlier ones are removed.
+struct Slots<V> {
+    first_sequence: u64,
+    slots: VecDeque<Option<V>>,
+}
+
+impl<V> Slots<V> {
+    fn get_end_sequence(&self) -> u64 {
+        self.first_sequence + self.slots.len() as u64
+    }
+
+    fn get(&self, sequence: u64) -> Option<&V> {
+        (self
+            .slots
+            .get(sequence.checked_sub(self.first_sequence)? as usize)?)
+        .as_ref()
+    }
+
+    fn get_slot(&mut self, sequence: u64) -> Option<&mut Option<V>> {
+        (self.slots).get_mut(sequence.checked_sub(self.first_sequence)? as usize)
+    }
+
+    fn get_mut(&mut self, sequence: u64) -> Option<&mut V> {
+        self.get_slot(sequence)?.as_mut()
+    }
+
+    fn remove(&mut self, sequence: u64) -> Option<V> {
+        let value = self.get_slot(sequence)?.take();
+        while self.slots.pop_front_if(|slot| slot.is_none()).is_some() {
+            self.first_sequence += 1;
+        }
+        value
+    }
+}
+
 /// The owner must call [`Self::forget_proposals`] whenever the chain drops its entries.
 pub(super) struct RequestTracker<T> {
     /// By sequence number, which ascends with `added_at`. The queues may hold removed numbers.
-    entries: BTreeMap<u64, Tracked<T>>,
+    entries: Slots<Tracked<T>>,
     sequences: HashMap<RequestId, u64>,
-    next_sequence: u64,
     /// The proposed requests, by the height of the table that dominates them.
     proposed: BTreeMap<Height, Vec<u64>>,
     /// The others, ascending by the time at which they are looked up in the table.
@@ -48,9 +82,11 @@ pub(super) struct RequestTracker<T> {
 impl<T> Default for RequestTracker<T> {
     fn default() -> Self {
         Self {
-            entries: BTreeMap::new(),
+            entries: Slots {
+                first_sequence: 0,
+                slots: VecDeque::new(),
+            },
             sequences: HashMap::default(),
-            next_sequence: 0,
             proposed: BTreeMap::new(),
             lookups: VecDeque::new(),
             update_counts: HashMap::default(),
@@ -61,7 +97,7 @@ impl<T> Default for RequestTracker<T> {
 
 impl<T: Default> RequestTracker<T> {
     pub fn get_request_count(&self) -> usize {
-        self.entries.len()
+        self.sequences.len()
     }
 
     pub fn get_cost(&self) -> usize {
@@ -78,12 +114,13 @@ impl<T: Default> RequestTracker<T> {
 
     /// Iterates from the oldest request to the newest.
     pub fn iter(&self) -> impl Iterator<Item = &Tracked<T>> {
-        self.entries.values()
+        self.entries.slots.iter().flatten()
     }
 
     pub fn is_unproposed(&self, request: &Request) -> bool {
         (self.sequences.get(&request.get_id()))
-            .is_some_and(|sequence| !self.entries[sequence].is_proposed())
+            .and_then(|sequence| self.entries.get(*sequence))
+            .is_some_and(|entry| !entry.is_proposed())
     }
 
     /// Returns the lowest height whose certificate would decide a request.
@@ -99,9 +136,9 @@ impl<T: Default> RequestTracker<T> {
         proposed_height: Option<Height>,
         now: Duration,
     ) -> &mut Tracked<T> {
-        let sequence = *(self.sequences.entry(request.get_id())).or_insert(self.next_sequence);
-        self.entries.entry(sequence).or_insert_with(|| {
-            self.next_sequence += 1;
+        let end_sequence = self.entries.get_end_sequence();
+        let sequence = *(self.sequences.entry(request.get_id())).or_insert(end_sequence);
+        if sequence == end_sequence {
             *self.update_counts.entry(request.get_author()).or_default() +=
                 request.get_update_count();
             self.cost += request.get_cost();
@@ -109,17 +146,18 @@ impl<T: Default> RequestTracker<T> {
                 Some(height) => self.proposed.entry(height).or_default().push(sequence),
                 None => self.lookups.push_back((now + RETRY_TIMEOUT, sequence)),
             }
-            Tracked {
+            self.entries.slots.push_back(Some(Tracked {
                 request: request.clone(),
                 added_at: now,
                 proposed_height,
                 data: T::default(),
-            }
-        })
+            }));
+        }
+        (self.entries.get_mut(sequence)).expect("each id has an entry")
     }
 
     fn remove(&mut self, sequence: u64) -> Option<Tracked<T>> {
-        let entry = self.entries.remove(&sequence)?;
+        let entry = self.entries.remove(sequence)?;
         let request = &entry.request;
         self.sequences.remove(&request.get_id());
         let update_count = self.update_counts.entry(request.get_author()).or_default();
@@ -133,7 +171,8 @@ impl<T: Default> RequestTracker<T> {
 
     pub fn remove_expired(&mut self, lifetime: Duration, now: Duration) -> Vec<Tracked<T>> {
         std::iter::from_fn(|| {
-            let (&sequence, oldest) = self.entries.first_key_value()?;
+            let sequence = self.entries.first_sequence;
+            let oldest = self.entries.get(sequence)?;
             (now >= oldest.added_at + lifetime).then(|| self.remove(sequence))?
         })
         .collect()
@@ -141,12 +180,12 @@ impl<T: Default> RequestTracker<T> {
 
     /// Records that the chain's new tip, at `height`, holds `batches`.
     pub fn record_proposal(&mut self, batches: &[Batch], height: Height) {
-        if self.entries.is_empty() {
+        if self.sequences.is_empty() {
             return;
         }
         for request in batches.iter().flat_map(Batch::get_requests) {
             if let Some(sequence) = self.sequences.get(&request.get_id())
-                && let Some(entry) = self.entries.get_mut(sequence)
+                && let Some(entry) = self.entries.get_mut(*sequence)
                 && !entry.is_proposed()
             {
                 entry.proposed_height = Some(height);
@@ -159,9 +198,11 @@ impl<T: Default> RequestTracker<T> {
     pub fn forget_proposals(&mut self) {
         self.proposed.clear();
         self.lookups.clear();
-        for (sequence, entry) in &mut self.entries {
-            entry.proposed_height = None;
-            self.lookups.push_back((Duration::ZERO, *sequence));
+        for (sequence, slot) in (self.entries.first_sequence..).zip(&mut self.entries.slots) {
+            if let Some(entry) = slot {
+                entry.proposed_height = None;
+                self.lookups.push_back((Duration::ZERO, sequence));
+            }
         }
     }
 
@@ -183,7 +224,7 @@ impl<T: Default> RequestTracker<T> {
                     .into_iter()
                     .chain(due.map(|(_, sequence)| sequence));
                 let requests = (sequences.take(PREFETCH_LOOKUP_COUNT))
-                    .filter_map(|sequence| self.entries.get(sequence))
+                    .filter_map(|sequence| self.entries.get(*sequence))
                     .filter_map(|entry| (!entry.is_proposed()).then_some(&*entry.request));
                 prefetch_requests(chain.get_tip_table(), requests);
                 prefetched_count = PREFETCH_LOOKUP_COUNT;
@@ -191,7 +232,7 @@ impl<T: Default> RequestTracker<T> {
             prefetched_count -= 1;
             let Some(entry) = self
                 .entries
-                .get_mut(&sequence)
+                .get_mut(sequence)
                 .filter(|entry| !entry.is_proposed())
             else {
                 continue;
@@ -226,5 +267,42 @@ impl<T: Default> RequestTracker<T> {
             );
         }
         decided
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_requests::sign_withdrawal;
+
+    #[test]
+    fn keep_order_and_free_slots_after_removals_in_any_order() {
+        let (mut tracker, requests) = (
+            RequestTracker::<()>::default(),
+            [1, 2, 3, 4].map(sign_withdrawal),
+        );
+        for (time_s, request) in (0..).zip(requests.iter().chain(&requests)) {
+            tracker.insert(request, None, Duration::from_secs(time_s));
+        }
+        assert!(tracker.remove(1).is_some() && tracker.remove(1).is_none());
+        assert_eq!(
+            (tracker.get_request_count(), tracker.entries.slots.len()),
+            (3, 4)
+        );
+        let expired = tracker.remove_expired(Duration::from_secs(1), Duration::from_secs(3));
+        assert!(
+            expired
+                .iter()
+                .map(|entry| &entry.request)
+                .eq([&requests[0], &requests[2]])
+        );
+        tracker.insert(&requests[1], None, Duration::from_secs(9));
+        assert!(
+            tracker
+                .iter()
+                .map(|entry| &entry.request)
+                .eq([&requests[3], &requests[1]])
+        );
+        assert_eq!(tracker.entries.slots.len(), 2);
     }
 }

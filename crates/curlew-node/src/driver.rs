@@ -57,6 +57,7 @@ impl Driver {
             if now >= next_status_at {
                 next_status_at = now + STATUS_INTERVAL;
                 self.publish_status();
+                curlew_protocol::tuning::load_xp();
                 phases.is_proposer = self.shared.inbox.get_proposer() == Some(self.shared.node);
             }
             if self.shared.publisher.take_view_request() {

@@ -119,7 +119,7 @@ pub fn get_min_tick(cluster: &Cluster) -> Duration {
 
 /// Returns the interval between a node's forwards.
 pub fn get_forward_interval(cluster: &Cluster) -> Duration {
-    FORWARD_INTERVAL_PER_NODE * cluster.get_node_count() as u32
+    Duration::from_micros(get_xp(3, FORWARD_INTERVAL_PER_NODE.as_micros() as u64)) * cluster.get_node_count() as u32
 }
 
 /// Returns the interval between a node's reports to the proposer.
@@ -153,4 +153,17 @@ pub fn get_repair_rate(cluster: &Cluster) -> usize {
 /// Returns the bytes that one nack names: what its sender may nack until the next one.
 pub fn get_nack_bytes(cluster: &Cluster) -> usize {
     (get_repair_rate(cluster) as f64 * RETRY_TIMEOUT.as_secs_f64()) as usize
+}
+
+/// Experiment switches, reloaded from /dev/shm/curlew-xp.
+pub static XP: [std::sync::atomic::AtomicU64; 12] = [const { std::sync::atomic::AtomicU64::new(0) }; 12];
+pub fn get_xp(index: usize, default: u64) -> u64 {
+    match XP[index].load(std::sync::atomic::Ordering::Relaxed) { 0 => default, value => value }
+}
+pub fn load_xp() {
+    if let Ok(text) = std::fs::read_to_string("/dev/shm/curlew-xp") {
+        for (slot, value) in XP.iter().zip(text.split_whitespace()) {
+            slot.store(value.parse().unwrap_or(0), std::sync::atomic::Ordering::Relaxed);
+        }
+    }
 }

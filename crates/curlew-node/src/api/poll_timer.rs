@@ -29,7 +29,7 @@ impl PollTimer {
         Self {
             started_at: Instant::now(),
             state: Mutex::new(State {
-                polls: TokenBucket::new(polls_per_second, MAX_POLL_BURST_COUNT),
+                polls: TokenBucket::new(polls_per_second * 8, MAX_POLL_BURST_COUNT * 8),
                 is_interrupted: false,
             }),
             interrupted: Condvar::new(),
@@ -39,10 +39,10 @@ impl PollTimer {
     /// Blocks while the thread is above its rate. It calls this whenever it has run out of work.
     pub fn wait_for_poll(&self) {
         let (mut state, now) = (self.state.lock(), self.started_at.elapsed());
-        let delay = Duration::from_secs_f64((-state.polls.get_balance_s(1, now)).max(0.0));
+        let delay = Duration::from_secs_f64((-state.polls.get_balance_s(curlew_protocol::tuning::get_xp(4, 8) as usize, now)).max(0.0));
         (self.interrupted).wait_while_for(&mut state, |state| !state.is_interrupted, delay);
         if !std::mem::take(&mut state.is_interrupted) {
-            state.polls.take_tokens(1, now);
+            state.polls.take_tokens(curlew_protocol::tuning::get_xp(4, 8) as usize, now);
         }
     }
 

@@ -126,7 +126,7 @@ impl Socket {
     pub fn wait_until(&mut self, deadline: Instant) -> io::Result<bool> {
         let now = Instant::now();
         let mut timeout = deadline.saturating_duration_since(now);
-        if self.wake_ups.get_balance(now - self.opened_at) < 0.0 {
+        if curlew_protocol::tuning::get_xp(5, 0) == 0 && self.wake_ups.get_balance(now - self.opened_at) < 0.0 {
             let interval = self.wake_ups.get_refill_duration(1);
             std::thread::park_timeout(timeout.min(interval));
             timeout = Duration::ZERO;

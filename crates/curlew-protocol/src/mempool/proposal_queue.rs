@@ -131,7 +131,7 @@ impl ProposalQueue {
                 self.push_unbatched(request, now);
             }
         }
-        if self.unbatched_bytes >= EFFICIENT_BATCH_BYTES {
+        if self.unbatched_bytes >= crate::tuning::get_xp(1, EFFICIENT_BATCH_BYTES as u64 >> 10) as usize * 1024 {
             self.build_batches();
         }
         self.tracker.get_request_count() > previous_count

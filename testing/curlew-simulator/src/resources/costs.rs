@@ -126,7 +126,7 @@ pub fn charge_event(event: &Event) {
 
 /// Charges each request as one with a single update.
 pub fn charge_joins(request_count: u64) {
-    charge_time((REQUEST_BOOKKEEPING + UPDATE_JOIN) * request_count as u32);
+    charge_time((REQUEST_BOOKKEEPING + UPDATE_JOIN) * request_count as u32 * *JOIN_PERCENT / 100);
 }
 
 /// Charges a request's further updates. A node logs each update that it joins.
@@ -166,3 +166,5 @@ pub fn compute_catch_up_cost(action: &Action) -> Option<Duration> {
 pub fn compute_transport_cost(byte_count: usize) -> Duration {
     MESSAGE + DATAGRAM * (byte_count / DATAGRAM_BYTES) as u32
 }
+
+static JOIN_PERCENT: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("JOIN_PERCENT").map_or(100, |value| value.parse().unwrap()));

@@ -338,7 +338,7 @@ impl Aggregation {
         let parts: Vec<_> = round.votes.select(voters).chain(published).collect();
         let partial =
             PartialCertificate::aggregate(&parts, &self.cluster).map_err(|_| InvalidAggregate)?;
-        let is_optimistic = self.is_optimistic;
+        let is_optimistic = self.is_optimistic && crate::tuning::get_xp(2, 0) == 0;
         if !is_optimistic {
             self.verification_count += 1;
             (partial.verify(&self.cluster)).map_err(|_| InvalidAggregate)?;

@@ -97,7 +97,7 @@ impl Pacing {
         self.host_cost_rate = self.host_cost_rate
             * (-elapsed.div_duration_f64(RETRY_TIMEOUT)).exp()
             + host_cost as f64 / RETRY_TIMEOUT.as_secs_f64();
-        let load_tick = TICK_PER_HOST_COST_RATE.mul_f64(self.host_cost_rate);
+        let load_tick = Duration::from_nanos(crate::tuning::get_xp(0, TICK_PER_HOST_COST_RATE.as_nanos() as u64)).mul_f64(self.host_cost_rate);
         self.min_tick = load_tick.min(MAX_LOAD_TICK).max(self.cluster_tick);
         if now < self.congested_until {
             self.min_tick = self.min_tick.max(DIRECT_INTERVAL / 2);

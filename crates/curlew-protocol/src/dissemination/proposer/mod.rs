@@ -20,7 +20,6 @@ pub(super) struct Proposer {
     height: Height,
     /// The proposals since the last certificate, or the last start from the decided view.
     pub uncertified_count: usize,
-    host_node_count: usize,
     keep_alive_at: Duration,
     /// A keep-alive does not postpone this: only a direct proposal bypasses and tests the aggregators.
     next_direct_at: Duration,
@@ -37,10 +36,12 @@ impl Proposer {
             synced_start: Height::default(),
             height,
             uncertified_count: 0,
-            host_node_count: count_host_nodes(&context.cluster),
             keep_alive_at: context.now,
             next_direct_at: context.now,
-            pacing: Pacing::new(get_min_tick(&context.cluster)),
+            pacing: Pacing::new(
+                get_min_tick(&context.cluster),
+                count_host_nodes(&context.cluster),
+            ),
             aggregators,
         }
     }
@@ -87,8 +88,7 @@ impl Proposer {
                 self.next_direct_at = now + DIRECT_INTERVAL - tick / 2;
             }
         }
-        self.pacing
-            .record_proposal(self.height, cost * self.host_node_count, now);
+        self.pacing.record_proposal(self.height, cost, now);
         self.height
     }
 }

@@ -10,17 +10,22 @@ use std::time::Duration;
 use curlew_types::Height;
 
 use crate::tuning::{
-    DIRECT_INTERVAL, HOLD_INTERVAL, IDLE_INTERVAL, MAX_LOAD_TICK, RETRY_TIMEOUT,
+    DIRECT_INTERVAL, HOLD_INTERVAL, IDLE_INTERVAL, MAX_LOAD_TICK, PEAK_REQUEST_RATE, RETRY_TIMEOUT,
     TICK_PER_HOST_COST_RATE,
 };
 
 /// Each proposal corrects the batching delay by this fraction of its interval's difference from the tick.
 const BATCHING_GAIN_DIVISOR: u32 = 16;
 
+/// Above this rate, the longest tick shrinks. Larger proposals would save little, and their joins would make
+/// the certificates later still.
+const PEAK_COST_RATE: f64 = 13.0 * PEAK_REQUEST_RATE as f64;
+
 pub(crate) struct Pacing {
     cluster_tick: Duration,
-    /// The cost that one host handled per second, as a moving average over about `RETRY_TIMEOUT`.
-    host_cost_rate: f64,
+    host_node_count: usize,
+    /// The proposed cost per second, as a moving average over about `RETRY_TIMEOUT`.
+    cost_rate: f64,
     /// The tick while certificates are on time.
     min_tick: Duration,
     tick: Duration,
@@ -35,10 +40,11 @@ pub(crate) struct Pacing {
 }
 
 impl Pacing {
-    pub fn new(min_tick: Duration) -> Self {
+    pub fn new(min_tick: Duration, host_node_count: usize) -> Self {
         Self {
             cluster_tick: min_tick,
-            host_cost_rate: 0.0,
+            host_node_count,
+            cost_rate: 0.0,
             min_tick,
             tick: min_tick,
             proposed_at: None,
@@ -90,14 +96,13 @@ impl Pacing {
         self.proposed_at = Some(now);
     }
 
-    /// `host_cost` is the cost of the proposal's requests, times the nodes that share a host.
-    pub fn record_proposal(&mut self, height: Height, host_cost: usize, now: Duration) {
+    pub fn record_proposal(&mut self, height: Height, cost: usize, now: Duration) {
         let elapsed = now - self.proposed_at.unwrap_or_default();
         let interval = self.clamp_interval(elapsed);
-        self.host_cost_rate = self.host_cost_rate
-            * (-elapsed.div_duration_f64(RETRY_TIMEOUT)).exp()
-            + host_cost as f64 / RETRY_TIMEOUT.as_secs_f64();
-        let load_tick = TICK_PER_HOST_COST_RATE.mul_f64(self.host_cost_rate);
+        self.cost_rate = self.cost_rate * (-elapsed.div_duration_f64(RETRY_TIMEOUT)).exp()
+            + cost as f64 / RETRY_TIMEOUT.as_secs_f64();
+        let load_tick =
+            TICK_PER_HOST_COST_RATE.mul_f64(self.cost_rate * self.host_node_count as f64);
         self.min_tick = load_tick.min(MAX_LOAD_TICK).max(self.cluster_tick);
         if now < self.congested_until {
             self.min_tick = self.min_tick.max(DIRECT_INTERVAL / 2);
@@ -107,10 +112,11 @@ impl Pacing {
             .saturating_sub(interval / BATCHING_GAIN_DIVISOR)
             .min(self.min_tick);
         self.request_deadline = None;
-        self.uncertified
-            .extend((host_cost > 0).then_some((height, now)));
+        self.uncertified.extend((cost > 0).then_some((height, now)));
         let age = (self.uncertified.front()).map_or(Duration::ZERO, |(_, sent_at)| now - *sent_at);
-        self.tick = (self.min_tick + age.saturating_sub(RETRY_TIMEOUT) * 2).min(DIRECT_INTERVAL);
+        let max_tick = DIRECT_INTERVAL.mul_f64((PEAK_COST_RATE / self.cost_rate).min(1.0));
+        self.tick = (self.min_tick + age.saturating_sub(RETRY_TIMEOUT) * 2)
+            .min(max_tick.max(self.min_tick));
     }
 
     pub fn record_certificate(&mut self, height: Height) {
@@ -153,7 +159,7 @@ mod tests {
     /// Returns the proposal count and the longest wait of the distant region's requests, in the last
     /// 10 s of 20. A nearby region sends every millisecond.
     fn simulate_arrivals(distant_period_ms: u64) -> (u64, u64) {
-        let mut pacing = Pacing::new(LONG_TICK);
+        let mut pacing = Pacing::new(LONG_TICK, 1);
         let (mut proposal_count, mut max_wait_ms, mut queued_at_ms) = (0, 0, None);
         for time_ms in 0..20_000 {
             let now = Duration::from_millis(time_ms);
@@ -177,13 +183,24 @@ mod tests {
 
     #[test]
     fn lengthen_tick_only_while_certificates_are_late() {
-        let mut pacing = Pacing::new(LONG_TICK);
+        let mut pacing = Pacing::new(LONG_TICK, 1);
         pacing.record_proposal(Height::new(1, 1, 1), 1, Duration::ZERO);
         pacing.record_proposal(Height::new(1, 1, 2), 1, RETRY_TIMEOUT * 9 / 8);
         assert_eq!(pacing.get_tick(), LONG_TICK + RETRY_TIMEOUT / 4);
         pacing.record_certificate(Height::new(1, 1, 1));
         pacing.record_proposal(Height::new(1, 1, 3), 1, RETRY_TIMEOUT * 17 / 8);
         assert_eq!(pacing.get_tick(), LONG_TICK);
+    }
+
+    #[test]
+    fn lengthen_tick_less_above_peak_load() {
+        for (cost, expected_tick_ms) in [(2_000, 100..=100), (10_000, 24..=27)] {
+            let mut pacing = Pacing::new(DIRECT_INTERVAL / 10, 1);
+            for index in 0..100 {
+                pacing.record_proposal(Height::default(), cost, DIRECT_INTERVAL / 10 * index);
+            }
+            assert!(expected_tick_ms.contains(&pacing.get_tick().as_millis()));
+        }
     }
 
     #[test]

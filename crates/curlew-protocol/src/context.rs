@@ -64,6 +64,8 @@ pub(crate) struct Context {
     pub outbox: Outbox,
     pub penalties: Penalties,
     pub counters: Counters,
+    pub sig: [f64; 4],
+    pub patience: f64,
 }
 
 impl Context {
@@ -82,6 +84,7 @@ impl Context {
             outbox: Outbox::default(),
             penalties: Penalties::default(),
             counters: Counters::default(),
+ sig: [0.0;4], patience: 1.0,
         }
     }
 

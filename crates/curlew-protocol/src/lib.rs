@@ -15,6 +15,7 @@
 
 pub mod catch_up;
 mod context;
+mod x;
 mod dissemination;
 mod hold_timer;
 mod interface;

@@ -75,6 +75,10 @@ impl Dissemination {
         self.get_newest().map(|(header, _)| header.height)
     }
 
+    pub fn unbuilt_age(&self, tip: Height, now: Duration) -> Duration {
+        self.proposals.iter_after(tip).next().map_or(Duration::ZERO, |s| now - s.received_at)
+    }
+
     pub fn has_proposal(&self, header: &Header) -> bool {
         (self.proposals.get(header.height)).is_some_and(|stored| stored.signed.header == *header)
     }

@@ -121,6 +121,10 @@ impl Mempool {
         self.ingress.tracker.get_request_count()
     }
 
+    pub fn job_age(&self, now: Duration) -> Duration {
+        self.verifier.started.iter().flatten().min().map_or(Duration::ZERO, |t| now - *t)
+    }
+
     pub fn get_load(&self) -> Load {
         Load {
             congestion: 1.0 - self.writer.window.get_recovery(),

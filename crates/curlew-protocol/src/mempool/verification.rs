@@ -78,6 +78,7 @@ pub(super) struct Verifier {
     cache: VerifiedCache,
     /// By source.
     job_counts: [usize; 3],
+ pub started: [std::collections::VecDeque<std::time::Duration>; 3],
     /// The input size of the running jobs of [`Source::Queue`].
     queue_bytes: usize,
 }
@@ -86,7 +87,7 @@ impl Verifier {
     pub fn new() -> Self {
         Self {
             cache: VerifiedCache::new(),
-            job_counts: [0; 3],
+            job_counts: [0; 3], started: Default::default(),
             queue_bytes: 0,
         }
     }
@@ -126,7 +127,7 @@ impl Verifier {
         if inputs.is_empty() {
             return false;
         }
-        self.job_counts[source as usize] += 1;
+        self.job_counts[source as usize] += 1; self.started[source as usize].push_back(context.now);
         self.queue_bytes += byte_count * usize::from(matches!(source, Source::Queue));
         context.outbox.push_action(Action::Verify(VerificationJob {
             source,
@@ -140,7 +141,7 @@ impl Verifier {
     }
 
     pub fn finish_job(&mut self, output: VerificationOutput) -> Vec<BatchResult> {
-        self.job_counts[output.source as usize] -= 1;
+        self.job_counts[output.source as usize] -= 1; self.started[output.source as usize].pop_front();
         self.queue_bytes -= output.byte_count * usize::from(matches!(output.source, Source::Queue));
         output.results
     }

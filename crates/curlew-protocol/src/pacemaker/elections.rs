@@ -68,6 +68,12 @@ impl Elections {
         }
     }
 
+    pub fn remove_supporter(&mut self, node: NodeIndex, term: u64) {
+        if let Some(election) = self.0.get_mut(&term) {
+            election.supporters.remove(&node);
+        }
+    }
+
     pub fn add_vote(&mut self, context: &Context, vote: TermVote) {
         if let Some(election) = self.get_election(context, vote.term) {
             election.votes.entry(vote.node).or_insert(vote);

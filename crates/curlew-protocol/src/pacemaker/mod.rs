@@ -182,6 +182,9 @@ impl Pacemaker {
             self.restarted_at = context.now;
         }
         context.delay_bound = self.delay_bound.get_duration();
+        let local = context.sig[0] * crate::x::val("k0", 0.0) + context.sig[1] * crate::x::val("k1", 0.0) + context.sig[2] * crate::x::val("k2", 0.0);
+        let f = (local / 0.1).max(1.0).min(crate::x::val("cap", 8.0));
+        if crate::x::on("all") { context.delay_bound = context.delay_bound.max(crate::tuning::DELTA.mul_f64(f)); } else { context.patience = f; }
         let settled_at = if observations.is_lagging {
             context.now
         } else {
@@ -196,7 +199,12 @@ impl Pacemaker {
             (self.restarted_at, self.complaint) = (context.now, None);
             return;
         }
-        self.complaint = self.find_complaint(context, links, observations);
+        let had = self.complaint.is_some();
+        self.complaint = self.find_complaint(context, links, observations).filter(|c| !crate::x::on("never") || *c == "no proposer has been elected" || (*c == SILENCE_COMPLAINT && context.now > self.takeover.get_silence_start(context) + 4 * SILENCE_TIMEOUT));
+        if had && self.complaint.is_none() && crate::x::on("retract") {
+            self.next_complaint_at = context.now;
+            context.outbox.multicast(context.cluster.get_all_nodes(), Message::Complaint { term: u64::MAX, height: Height::new(u64::MAX as _, 0, 0) });
+        }
         if let Some(reason) = self
             .complaint
             .filter(|_| context.now >= self.next_complaint_at)
@@ -225,7 +233,7 @@ impl Pacemaker {
         let has_expired = |started_at: Option<Duration>, timeout| {
             context.has_expired(
                 self.restarted_at.max(started_at.unwrap_or_default()),
-                timeout,
+                Duration::mul_f64(timeout, context.patience),
             )
         };
         let heard_at = self.takeover.get_silence_start(context);
@@ -275,6 +283,7 @@ impl Pacemaker {
     }
 
     pub fn handle_complaint(&mut self, context: &Context, node: NodeIndex, term: u64) {
+        if term == u64::MAX { self.elections.remove_supporter(node, get_failover_term(context)); }
         if term == context.get_term() {
             (self.elections).add_supporter(
                 context,

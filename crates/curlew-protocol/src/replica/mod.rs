@@ -187,6 +187,19 @@ impl Replica {
             self.mempool.record_late_poll(now);
             self.pacemaker.record_late_poll(now);
         }
+        if is_poll_due {
+            let late = (now - self.next_poll_at).as_secs_f64();
+            let s = &mut self.context.sig;
+            let w = 1.0 - (-(late + 0.025) / crate::x::val("tau", 1.0)).exp();
+            s[0] += (late.min(0.1) - s[0]) * 0.04;
+            s[1] += (self.mempool.job_age(now).as_secs_f64().min(1.0) - s[1]) * w;
+            let lag = self.dissemination.unbuilt_age(self.safety.get_chain().get_tip_height(), now).as_secs_f64().min(1.0);
+            s[2] += (lag - s[2]) * w;
+            s[3] = self.links.measure_quorum_round_trip().as_secs_f64();
+            if crate::x::on("print") && now.as_secs() != (now - POLL_INTERVAL.min(now)).as_secs() && now.as_secs() >= 12 {
+                eprintln!("SIG {} {:.1} {:.1} {:.1} {:.0}", now.as_secs(), s[0]*1e3, s[1]*1e3, s[2]*1e3, s[3]*1e3);
+            }
+        }
         // First, so that this event's votes and heartbeats follow a change of role.
         if is_poll_due {
             self.poll_startup();

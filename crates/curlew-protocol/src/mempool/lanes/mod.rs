@@ -130,7 +130,7 @@ impl Lanes {
             };
             let has_expired = |entry: &Entry, restarted_at: Duration, timeout| {
                 (entry.reported_at).is_some_and(|reported_at| {
-                    time >= reported_at.max(restarted_at) + context.scale_timeout(timeout)
+                    time >= reported_at.max(restarted_at) + context.scale_timeout(timeout).mul_f64(context.patience)
                 })
             };
             let is_timed = |entry: &&Entry| entry.stage == Stage::Unproposed || !is_starting;

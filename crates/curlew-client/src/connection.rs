@@ -450,7 +450,7 @@ fn build_endpoint(keepalive_factor: u32) -> Endpoint {
     Endpoint::from_static("http://curlew")
         .origin(Uri::from_static("https://curlew"))
         .executor(tasks)
-        .http2_keep_alive_interval(KEEPALIVE_INTERVAL * keepalive_factor)
+        .http2_keep_alive_interval(KEEPALIVE_INTERVAL * keepalive_factor * std::env::var("ZP").map_or(1, |v| v.parse().unwrap()))
         .keep_alive_timeout(KEEPALIVE_TIMEOUT * keepalive_factor)
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)

@@ -39,11 +39,11 @@ struct Window {
 impl Window {
     fn handle_receipt(&mut self, latency: Duration) {
         let size = if latency < TARGET_LATENCY {
-            self.size + 1
+            self.size + zk("ZG",1)
         } else {
             self.size - 1
         };
-        self.size = size.clamp(MIN_WINDOW_SIZE, MAX_WINDOW_SIZE);
+        self.size = size.clamp(MIN_WINDOW_SIZE, zk("ZM",128));
         self.backoff.reset();
     }
 
@@ -84,7 +84,7 @@ impl<T: Send + 'static> Pipeline<T> {
         Self {
             writer: Arc::new(writer),
             window: Window {
-                size: INITIAL_WINDOW_SIZE,
+                size: zk("ZW",8),
                 backoff: Backoff::new(MIN_BACKOFF, MAX_BACKOFF),
                 paused_until: Instant::now(),
             },
@@ -105,7 +105,7 @@ impl<T: Send + 'static> Pipeline<T> {
         let rate_limit = (self.writer.get_client().get_cluster())
             .get_operator(self.writer.get_key().get_operator_id())
             .map_or(0, |operator| operator.max_updates_per_second as usize);
-        (rate_limit / MIN_BATCHES_PER_SECOND).clamp(1, MAX_BATCH_SIZE)
+        (rate_limit / MIN_BATCHES_PER_SECOND).clamp(1, zk("ZS",2000))
     }
 
     pub fn has_capacity(&self) -> bool {
@@ -221,6 +221,7 @@ impl<T: Send + 'static> Pipeline<T> {
         &mut self,
         (submission, sent_at, result): (Submission<T>, Instant, Result<WriteCommit>),
     ) -> Option<Completion<T>> {
+        if std::env::var("ZT").is_ok() { eprintln!("R {} lat {} win {} run {} q {} node {:?}", submission.write.changes[0].issued_at.elapsed().as_millis(), sent_at.elapsed().as_millis(), self.window.size, self.running.len(), self.unranked.len(), result.as_ref().map(|c| c.node).map_err(|e| e.to_string())); } //ZZ
         match &result {
             // A retry does not make room in the table, and would delay the batch's other changes.
             Err(error) if error.is_partial_refusal() => return Some((submission, result)),
@@ -277,3 +278,4 @@ mod tests {
         assert_eq!((window.size, window.backoff.get_delay()), (2, MIN_BACKOFF));
     }
 }
+pub fn zk(n: &str, d: usize) -> usize { std::env::var(n).map_or(d, |v| v.parse().unwrap()) }

@@ -177,7 +177,13 @@ fn replay_workload(
         &run.regions,
     )?;
     run.testnet.wait_until_ready(SETUP_TIMEOUT)?;
-    let runtime = tokio::runtime::Runtime::new()?;
+    let knob = |name: &str, default: u64| std::env::var(name).map_or(default, |v| v.parse().unwrap());
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    let sleep_us = knob("ZI", 0);
+    if sleep_us > 0 {
+        builder.on_thread_park(move || std::thread::sleep(std::time::Duration::from_micros(sleep_us)));
+    }
+    let runtime = builder.worker_threads(knob("ZN", 32) as usize).enable_all().build()?;
     runtime.block_on(measure_workload(
         &Arc::new(run),
         workload,

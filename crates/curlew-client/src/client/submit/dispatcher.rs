@@ -687,8 +687,11 @@ impl Dispatcher {
             // A stream's first credit arrives sooner than a worse stream could commit.
             let is_starting = |index: usize| self.set.is_starting(index, now) && is_new;
             let selector = &self.set.selector;
-            let best =
-                selector.find_best(|index| self.may_send(index, tag, now) || is_starting(index));
+            static ZB: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("ZB").map_or(1 << 30, |v| v.parse().unwrap()));
+            let zb = *ZB;
+            let best = (cost >= 1000).then(|| selector.find_best(|index| (self.may_send(index, tag, now) || is_starting(index)) && self.set.streams[index].state.get_operator_cost(operator) < zb)).flatten()
+                .or_else(|| (0..self.set.streams.len()).filter(|&index| zb < 1 << 30 && cost >= 1000 && !selector.is_failing(index) && self.may_send(index, tag, now)).min_by_key(|&index| self.set.streams[index].state.get_operator_cost(operator)))
+                .or_else(|| selector.find_best(|index| self.may_send(index, tag, now) || is_starting(index)));
             let Some(best) = best.filter(|&index| self.may_send(index, tag, now)) else {
                 let untried = selector.find_best(|index| !self.has_tried(index, tag));
                 if untried.is_some() {

@@ -3,7 +3,7 @@
 X=$(cd "$(dirname "$0")"; pwd); B=$X/../target/release; mkdir -p /tmp/x; cd /tmp/x
 N=$(cat step 2>/dev/null || echo 0); echo $((N+1)) > step; ulimit -n $(ulimit -Hn)
 if [ ! -d w ]; then
-  $B/curlew-harness generate --output-directory w --duration-s 0 >/dev/null
+  $B/curlew-harness generate --output-directory w --prefixes 2000000 --duration-s 0 >/dev/null
   $B/curlew-harness generate --output-directory wp --load peak --prefixes 300000 --duration-s 9 >/dev/null
   awk -F, 'NR==1{print} NR>1 && NR%8==0 {print $1",192.0.2.77,5"}' w/table.csv > w/reroutes.csv
   awk -F, 'NR>1 && NR%8==1 {print "{\"prefix\":\""$1"\",\"next_hops\":[\"192.0.2.78\"]}"}' w/table.csv | shuf > w/stream

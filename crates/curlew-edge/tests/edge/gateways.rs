@@ -5,7 +5,7 @@ use std::process::Command;
 
 use serde_json::json;
 
-use crate::namespace::{enter_namespace, run_ip};
+use crate::namespace::{enter_namespace, run_ip, try_ip};
 use crate::relay::get_path;
 use crate::resolver::{Router, run_commands, wait_for_agreement, wait_for_kernel, wait_for_status};
 use crate::route_types::Daemon;
@@ -50,6 +50,11 @@ fn send_packet(address: &str) {
         .unwrap();
 }
 
+/// The command fails if Linux evicts an entry that it has just listed.
+async fn flush_neighbors() {
+    wait_until(async || try_ip("neighbor flush dev v0 nud all").is_ok()).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 #[cfg_attr(feature = "ignore-kernel-tests", ignore)]
 async fn avoid_gateway_until_it_answers_again() {
@@ -91,9 +96,15 @@ async fn avoid_gateway_until_it_answers_again() {
     check_routes(&relay, true).await;
 
     relay.stop().await;
+    // Linux evicts failed entries without this flag once all namespaces together have 128 neighbors.
+    for gateway in ["10.0.0.1", "fd00::1"] {
+        run_ip(&format!(
+            "neighbor replace {gateway} dev v0 nud failed extern_learn"
+        ));
+    }
     let relay = router.start_relay().await;
     wait_for_status(&relay, "failed_gateways", json!(["10.0.0.1", "fd00::1"])).await;
-    run_ip("neighbor flush dev v0 nud all");
+    flush_neighbors().await;
     check_routes(&relay, true).await;
     let (_, found) = get_path(&relay, "/v1/lookup/100.64.4.1").await;
     assert_eq!(
@@ -129,4 +140,29 @@ async fn move_source_from_failed_gateway_and_back() {
     wait_for_kernel("198.51.100.1", "10.0.1.9").await;
     peer.run_ip("address add 10.0.0.1/24 dev v1");
     wait_for_kernel("198.51.100.1", "10.0.0.1").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+async fn avoid_failed_gateway_whose_entry_is_deleted_before_first_view() {
+    if !enter_namespace() {
+        return;
+    }
+    let mut router = Router::new();
+    let _peer = Peer::start().await;
+    let relay = router.start_relay().await;
+    send_packet("10.0.0.1");
+    wait_for_status(&relay, "failed_gateways", json!(["10.0.0.1"])).await;
+    flush_neighbors().await;
+    // The second failure shows that the relay has seen the deletion.
+    send_packet("10.0.0.77");
+    wait_for_status(&relay, "failed_gateways", json!(["10.0.0.1", "10.0.0.77"])).await;
+
+    // The first batch of routes does not use the gateway.
+    let other_routes =
+        (0..5000).map(|index| format!("100.64.{}.{}/32 10.0.1.1", index >> 8, index & 255));
+    let routes = Vec::from_iter(other_routes.chain(["192.0.2.0/24 10.0.0.1 10.0.1.1".into()]));
+    router.publish_routes(&Vec::from_iter(routes.iter().map(String::as_str)));
+    wait_for_status(&relay, "failed_gateways", json!(["10.0.0.1"])).await;
+    wait_for_agreement(&relay, "192.0.2.1", "10.0.1.1").await;
 }

@@ -184,13 +184,14 @@ impl Synchronizer {
                 }
             }
             turn.take_if(|turn| turn.is_over() || !self.has_work());
-            if self.table.is_some()
+            self.publish_status();
+            // A list exists only once its first route is written.
+            if !self.state.kernel_status.lock().is_loading
                 && (self.lists.take_gateway_change() | std::mem::take(&mut self.has_gateway_change))
             {
                 let gateways = self.lists.iter_gateways().chain(&self.control_gateways);
                 used_gateways.send_replace(Some(gateways.copied().collect()));
             }
-            self.publish_status();
         }
     }
 

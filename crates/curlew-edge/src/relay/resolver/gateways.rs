@@ -19,8 +19,10 @@ use crate::relay::netlink::neighbor::{Neighbor, NeighborEntry, NeighborState, du
 
 /// The kernel's default interval between two requests for one neighbor.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// Most failed neighbors that outlast their kernel entries while the used gateways are unknown.
+const MAX_UNCLASSIFIED_NEIGHBOR_COUNT: usize = 4096;
 
-/// The gateways that the view's routes or the control traffic could use. `None` before the first view.
+/// The gateways that the view's routes or the control traffic could use. `None` until the first view is installed.
 pub type UsedGateways = Option<HashSet<IpAddr>>;
 
 pub struct GatewayMonitor {
@@ -79,10 +81,12 @@ impl GatewayMonitor {
             self.probe_at = Instant::now() + PROBE_INTERVAL;
         }
         let (used_gateways, mut failed_gateways) = (self.used_gateways.borrow(), BTreeSet::new());
+        let keeps_absent_entries =
+            used_gateways.is_some() || self.failed_entries.len() <= MAX_UNCLASSIFIED_NEIGHBOR_COUNT;
         self.failed_entries.retain(|&neighbor, entry| {
             let is_used = (used_gateways.as_ref()).is_none_or(|used| used.contains(&neighbor.0));
             failed_gateways.extend(is_used.then_some(neighbor));
-            is_used && used_gateways.is_some() || entry.state != NeighborState::Absent
+            is_used && keeps_absent_entries || entry.state != NeighborState::Absent
         });
         let is_probe_due = is_probe_due && used_gateways.is_some();
         drop(used_gateways);

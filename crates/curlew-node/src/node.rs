@@ -125,7 +125,7 @@ pub fn run_node_with(config: NodeConfig, hooks: Hooks) -> Result<(), Error> {
     let mut membership = Membership::load(&config.key_file, &cluster)?;
     // The log needs its epoch's file even if `cluster_file` is replaced with a later one.
     save_cluster_files(&cluster, directory)?;
-    persist_relay_reports(directory, host.publisher.get_relay_registry().clone())?;
+    let relay_file = persist_relay_reports(directory, host.publisher.get_relay_registry().clone())?;
     announce_addresses(&config);
 
     let enter_epoch = |handover: Handover, storage: &mut Storage, cluster: &Cluster, node| {
@@ -154,6 +154,7 @@ pub fn run_node_with(config: NodeConfig, hooks: Hooks) -> Result<(), Error> {
             .previous_view
             .take_if(|_| host.publisher.get_view().is_some());
     }
+    drop(relay_file);
     tracing::info!("node stopped");
     Ok(())
 }

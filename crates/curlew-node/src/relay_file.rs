@@ -3,6 +3,8 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -36,11 +38,23 @@ struct StoredReports {
     reports: Vec<(u128, RelayReport)>,
 }
 
+/// Dropping it stores the reports a last time, and waits for that.
+pub(crate) struct RelayFile(Option<(mpsc::Sender<()>, JoinHandle<()>)>);
+
+impl Drop for RelayFile {
+    fn drop(&mut self) {
+        if let Some((stop_sender, thread)) = self.0.take() {
+            drop(stop_sender);
+            thread.join().ok();
+        }
+    }
+}
+
 /// Loads the stored reports into `registry`, and starts a thread that stores its changes.
 pub(crate) fn persist_relay_reports(
     directory: &Path,
     registry: Arc<Mutex<RelayRegistry>>,
-) -> Result<(), Error> {
+) -> Result<RelayFile, Error> {
     let file = Segment::new(&FileDisk::share(directory), FILE_NAME, FORMAT);
     let stored: StoredReports =
         (file.read_value()).map_err(|cause| build_storage_error(directory, cause.into()))?;
@@ -49,16 +63,18 @@ pub(crate) fn persist_relay_reports(
         report.silent_ms += downtime_ms;
         (registry.lock()).add_report(report, Retention::Witness, owner, Instant::now());
     }
-    spawn_thread("relay-file", move || {
+    let (stop_sender, stop) = mpsc::channel();
+    let thread = spawn_thread("relay-file", move || {
         let (mut stored_version, mut stored_at) = ((0, 0), Instant::now());
-        loop {
-            std::thread::sleep(CHECK_INTERVAL);
+        let (mut pause, mut is_stopping) = (Duration::ZERO, false);
+        while !is_stopping {
+            let timeout = CHECK_INTERVAL + std::mem::take(&mut pause);
+            is_stopping = stop.recv_timeout(timeout) != Err(RecvTimeoutError::Timeout);
             let guard = registry.lock();
             let report_count = guard.iter_reports().len();
             let version = (guard.get_added_count(), report_count);
-            if version == stored_version
-                && (report_count == 0 || stored_at.elapsed() < REFRESH_INTERVAL)
-            {
+            let is_refresh_due = is_stopping || stored_at.elapsed() >= REFRESH_INTERVAL;
+            if version == stored_version && (report_count == 0 || !is_refresh_due) {
                 continue;
             }
             let reports = guard.list_lasting_reports(Instant::now());
@@ -69,15 +85,39 @@ pub(crate) fn persist_relay_reports(
             }]) {
                 Ok(byte_count) => {
                     (stored_version, stored_at) = (version, Instant::now());
-                    let pause_s = byte_count as f64 / MAX_BYTES_PER_SECOND;
-                    std::thread::sleep(Duration::from_secs_f64(pause_s));
+                    pause = Duration::from_secs_f64(byte_count as f64 / MAX_BYTES_PER_SECOND);
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot store the {}", FORMAT.name);
-                    std::thread::sleep(REFRESH_INTERVAL);
+                    pause = REFRESH_INTERVAL;
                 }
             }
         }
-    })
-    .map(drop::<std::thread::JoinHandle<()>>)
+        Ok(())
+    })?;
+    Ok(RelayFile(Some((stop_sender, thread))))
+}
+
+#[cfg(test)]
+mod tests {
+    use curlew_fleet::MAX_REGISTRY_BYTES;
+
+    use super::*;
+
+    #[test]
+    fn store_report_that_arrives_just_before_shutdown() {
+        let directory = tempfile::tempdir().unwrap();
+        // Each round is a run of the node.
+        for run_index in 0..3 {
+            let registry = RelayRegistry::new(MAX_REGISTRY_BYTES, 0, Instant::now());
+            let registry = Arc::new(Mutex::new(registry));
+            let _file = persist_relay_reports(directory.path(), registry.clone()).unwrap();
+            assert_eq!(registry.lock().iter_reports().len(), run_index);
+            let report = RelayReport {
+                name: format!("relay-{run_index}"),
+                ..RelayReport::default()
+            };
+            assert!((registry.lock()).add_report(report, Retention::Witness, 0, Instant::now()));
+        }
+    }
 }

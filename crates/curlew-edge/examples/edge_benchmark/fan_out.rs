@@ -5,20 +5,24 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use curlew_client::follower::Subscription;
+use curlew_client::fleet::{RelayReport, Reporter};
+use curlew_client::follower::{CertificateFollower, FollowerConfig, Subscription};
 use curlew_client::{Connector, get_unix_time_us};
+use curlew_fleet::{MAX_REGISTRY_BYTES, RelayRegistry};
 use curlew_server::ServerOptions;
 use curlew_table::Delta;
+use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use crate::fixture::Fixture;
-use crate::process::{read_server_cpu_s, save_connector, spawn_child};
+use crate::process::{read_process_cpu_s, read_server_cpu_s, save_connector, spawn_child};
 use crate::workload::{Workload, format_delays, list_delays_us};
 
 const WARM_UP: Duration = Duration::from_secs(2);
 const DURATION: Duration = Duration::from_secs(10);
-/// One subscriber in this many decodes its deltas to measure the delay.
+/// One subscriber in this many decodes its deltas to measure the delay. The others verify the
+/// certificates, and send delivery reports.
 const SAMPLING_INTERVAL: usize = 19;
 
 pub async fn measure_fan_out(
@@ -71,11 +75,37 @@ pub async fn measure_fan_out(
     Ok(())
 }
 
+/// Returns once it has the first certificate. It then runs until the process ends.
+async fn start_follower(config: FollowerConfig, name: String) -> Result<()> {
+    let connector = config.get_connector().clone();
+    let mut follower = CertificateFollower::start_without_table(config);
+    let installed_height = Some(follower.receive_certificate().await?.get_height());
+    let registry = RelayRegistry::new(MAX_REGISTRY_BYTES, 0, std::time::Instant::now());
+    let reporter = Reporter::new(&connector, &follower, Arc::new(Mutex::new(registry)));
+    tokio::spawn(reporter.send_reports(move || RelayReport {
+        name: name.clone(),
+        installed_height,
+        ..RelayReport::default()
+    }));
+    tokio::spawn(async move { while follower.receive_certificate().await.is_ok() {} });
+    Ok(())
+}
+
 pub async fn run_subscribers(connector: Connector, count: usize) -> Result<()> {
     // Set once every subscriber is connected.
     let start = Arc::new(OnceLock::new());
-    let mut subscribers = JoinSet::new();
+    let config = FollowerConfig::new(connector.clone().with_pinned_node(0)?);
+    let (mut subscribers, mut followers) = (JoinSet::new(), JoinSet::new());
     for index in 0..count {
+        if index % SAMPLING_INTERVAL > 0 {
+            followers.spawn(start_follower(
+                config.clone(),
+                format!("subscriber-{index}"),
+            ));
+            // The reports of real relays are not simultaneous.
+            sleep(Duration::from_millis(1)).await;
+            continue;
+        }
         let mut subscription = Subscription::open(connector.connect_node(0)?, None, true).await?;
         let start = Arc::clone(&start);
         let get_elapsed = move || start.get().map_or(Duration::ZERO, Instant::elapsed);
@@ -83,10 +113,7 @@ pub async fn run_subscribers(connector: Connector, count: usize) -> Result<()> {
             let mut delays_us = Vec::new();
             while get_elapsed() < WARM_UP + DURATION + Duration::from_secs(2) {
                 let update = subscription.receive_update().await?;
-                if index % SAMPLING_INTERVAL == 0
-                    && get_elapsed() > WARM_UP
-                    && !update.delta.is_empty()
-                {
+                if get_elapsed() > WARM_UP && !update.delta.is_empty() {
                     let now_us = get_unix_time_us();
                     delays_us.extend(list_delays_us(
                         &Delta::decode(&update.delta, 1 << 20)?,
@@ -97,15 +124,17 @@ pub async fn run_subscribers(connector: Connector, count: usize) -> Result<()> {
             anyhow::Ok(delays_us)
         });
     }
-    start.get_or_init(Instant::now);
+    (followers.join_all().await.into_iter()).collect::<Result<()>>()?;
+    let (start, start_cpu_s) = (start.get_or_init(Instant::now), read_process_cpu_s());
     let delays_us: Vec<_> = subscribers
         .join_all()
         .await
         .into_iter()
         .collect::<Result<_>>()?;
     println!(
-        "delay from view to subscriber: {}",
-        format_delays(delays_us.concat())
+        "delay from view to subscriber: {}; the subscribers took {:.2} cores",
+        format_delays(delays_us.concat()),
+        (read_process_cpu_s() - start_cpu_s) / start.elapsed().as_secs_f64()
     );
     Ok(())
 }

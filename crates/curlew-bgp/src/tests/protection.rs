@@ -1,7 +1,7 @@
 use std::net::IpAddr;
 
 use curlew_client::control_prefixes::RouteOverrides;
-use curlew_table::Prefix;
+use curlew_table::{Prefix, Route};
 
 use super::{build_parameters, build_route, build_table, parse_prefix};
 use crate::protection::{HostAddress, Protection};
@@ -9,6 +9,7 @@ use crate::protection::{HostAddress, Protection};
 const NODE: IpAddr = IpAddr::V4(std::net::Ipv4Addr::new(172, 16, 0, 1));
 
 /// The gateway's host has 10.0.2.100/24 on a link of its own, which is its source address for `NODE`.
+/// Checks that discard routes get the same overrides.
 fn compute_overrides(
     prefixes: &[&str],
     node_routes: &[&str],
@@ -28,12 +29,13 @@ fn compute_overrides(
         build_address(source, "other"),
     ];
     addresses.extend(is_on_router.then(|| build_address(parameters.config.peer.ip(), "shared")));
-    let route = Some(build_route("10.0.0.2"));
-    let changes = prefixes
-        .iter()
-        .map(|text| (parse_prefix(text), route.clone()));
-    Protection::new(&[NODE].into(), &parameters, &addresses, |_| Some(source))
-        .compute_overrides(&build_table(1, &Vec::from_iter(changes)))
+    let protection = Protection::new(&[NODE].into(), &parameters, &addresses, |_| Some(source));
+    let [forwarding, discarding] = [build_route("10.0.0.2"), Route::new_discard(0)].map(|route| {
+        let changes = (prefixes.iter()).map(|text| (parse_prefix(text), Some(route.clone())));
+        protection.compute_overrides(&build_table(1, &Vec::from_iter(changes)))
+    });
+    assert_eq!(forwarding, discarding);
+    forwarding
 }
 
 #[test]

@@ -731,3 +731,116 @@ async fn restore_fallback_path_after_reboot_with_wrong_route() {
     crate::namespace::set_up_link();
     wait_for_kernel("198.51.100.1", "10.0.0.2").await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+async fn install_no_route_to_address_of_node_or_inside_ipv6_control_prefix() {
+    if !enter_namespace() {
+        return;
+    }
+    let mut router = Router::new();
+    router.add_remote_nodes();
+    router.config.control_prefixes = vec!["2001:db9:1::/48".parse().unwrap()];
+    router.publish_routes(&[
+        "198.51.100.1/32 discard",
+        "198.51.100.2/32 10.0.1.9",
+        "2001:db8::1/128 discard",
+        "2001:db9::/32 discard",
+        "2001:db9:1::/48 fd01::9",
+        "2001:db9:1::9/128 discard",
+    ]);
+    let relay = router.start_relay().await;
+    wait_until(async || !relay.get_kernel_status().is_loading).await;
+    for (address, expected) in [
+        ("198.51.100.1", "10.0.0.1"),
+        ("198.51.100.2", "10.0.0.1"),
+        ("2001:db8::1", "fd00::1"),
+        ("2001:db9:1::1", "fd00::1"),
+        ("2001:db9:1::9", "fd00::1"),
+        ("2001:db9::1", "discard"),
+        ("2001:db9:2::1", "discard"),
+    ] {
+        assert_eq!(get_kernel_gateway(address), expected, "{address}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+async fn keep_encapsulation_of_default_route() {
+    if !enter_namespace() {
+        return;
+    }
+    let mut router = Router::new();
+    router.add_remote_nodes();
+    run_ip("route replace default encap ip id 1 dst 10.0.0.9 dev v0");
+    router.publish_routes(&["198.51.100.0/24 discard", "10.0.0.8/29 discard"]);
+    let _relay = start_after_refusal(&mut router, "an encapsulating route", &["10.0.0.9/32"]).await;
+    wait_for_kernel("198.51.100.3", "discard").await;
+    wait_for_kernel("10.0.0.10", "discard").await;
+    let route = run_ip("route get fibmatch 198.51.100.1")[0].to_string();
+    assert!(route.contains("10.0.0.9"), "{route}");
+    assert_eq!(run_ip("route get 10.0.0.9")[0]["dev"], "v0");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+async fn let_host_restore_former_paths_after_restart_and_link_flap() {
+    if !enter_namespace() {
+        return;
+    }
+    let mut router = Router::new();
+    router.add_remote_nodes();
+    let add_paths = [
+        "link add overlay up type vxlan external dstport 4789",
+        "route add 198.51.100.0/24 encap ip id 7 dst 203.0.113.9 dev overlay",
+        "route add 2001:db8::/32 via fd01::1",
+    ];
+    run_commands(&add_paths);
+    router.publish_routes(&["203.0.113.0/24 discard", "fd01::/120 discard"]);
+    let endpoints = ["203.0.113.9/32"];
+    let relay = start_after_refusal(&mut router, "an encapsulating route", &endpoints).await;
+    wait_for_kernel("fd01::2", "discard").await;
+    relay.stop().await;
+
+    // After a reboot, only the default routes lead to the nodes at first.
+    run_commands(&[
+        "link delete overlay",
+        "route delete 2001:db8::/32",
+        "route flush proto 203",
+        "-6 route flush proto 203",
+    ]);
+    let relay = router.start_relay().await;
+    wait_until(async || !relay.get_kernel_status().is_loading).await;
+    run_ip("link set w0 down");
+    router.publish_routes(&["192.0.2.0/24 10.0.1.1"]);
+    wait_until(async || !relay.get_kernel_status().unresolved_next_hops.is_empty()).await;
+    run_commands(&["link set w0 up", "address add fd01::100/64 dev w0 nodad"]);
+    run_commands(&add_paths);
+    assert_eq!(
+        ["203.0.113.9", "203.0.113.10", "2001:db8::1", "fd01::2"].map(get_kernel_gateway),
+        ["10.0.0.1", "discard", "fd01::1", "discard"]
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+async fn protect_upstream_relay_once_its_name_resolves_after_restart() {
+    if !enter_namespace() {
+        return;
+    }
+    let mut router = Router::new();
+    let [hosts, _name_servers] = mount_resolver_files();
+    router.config.follower.upstream_relays = vec!["upstream.test:1".into()];
+    run_ip("route add default via 10.0.0.1");
+    start_with_discarded_nodes(&mut router).await.stop().await;
+    let relay = router.start_relay().await;
+    wait_until(async || !relay.get_kernel_status().is_loading).await;
+    assert_eq!(get_kernel_gateway("198.51.100.7"), "discard");
+
+    std::fs::write(&hosts, "198.51.100.7 upstream.test\n").unwrap();
+    wait_until(async || {
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        get_kernel_gateway("198.51.100.7") == "10.0.0.1"
+    })
+    .await;
+}

@@ -288,3 +288,62 @@ fn announce_no_route_that_outranks_path_to_recursive_next_hop() {
     cluster.retry_json("route withdraw 172.20.0.5/32");
     gateway.wait_for_metric("withheld_routes", 1);
 }
+
+#[test]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+fn keep_remaining_route_to_node_beside_discard_unresolved_and_host_routes() {
+    if !enter_namespace() {
+        return;
+    }
+    let cluster = start_network();
+    run_ip("route add 198.51.100.0/24 via 10.0.0.7");
+    run_ip("route add default via 10.0.0.8");
+    let _router = start_local_router(&cluster, "");
+    let options = "--control-prefix 10.0.0.7/32,10.0.0.8/32 --node-route 0.0.0.0/0";
+    let gateway = start_local_gateway(&cluster, options);
+    for arguments in [
+        "198.51.0.0/16 --discard",
+        "198.51.96.0/20 --next-hop 172.31.0.1",
+        "198.51.100.1/32 --next-hop 10.0.0.9",
+    ] {
+        cluster.retry_json(&format!("route add {arguments}"));
+    }
+    export_marker(&cluster, "203.0.113.0/24");
+    wait_for_kernel_route("198.51.128.0/17 type blackhole", true);
+    wait_for_kernel_route("198.51.104.0/21 type unreachable", true);
+    assert_eq!(gateway.get_metric("withheld_routes"), Some(1));
+    assert_eq!(run_ip("route get 198.51.100.1")[0]["gateway"], "10.0.0.7");
+    // The path needs no reaction of the gateway.
+    run_ip("route delete 198.51.100.0/24");
+    assert_eq!(run_ip("route get 198.51.100.1")[0]["gateway"], "10.0.0.8");
+    assert!(try_ip("route get 198.51.1.1").is_err());
+}
+
+#[test]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+fn announce_only_fragments_around_ipv6_control_prefix() {
+    if !enter_namespace() {
+        return;
+    }
+    let cluster = start_network();
+    run_ip("route add default via 10.0.0.1");
+    run_ip("address add fd00::100/64 dev b0 nodad");
+    create_client_with_remote_node(&cluster);
+    for prefix in [
+        "fd00::/124",
+        "fd00::4/126",
+        "fd00::5/128",
+        "2001:db8::/32",
+        "2001:db9::/32",
+    ] {
+        cluster.retry_json(&format!("route add {prefix} --next-hop fd00::51"));
+    }
+    let router = Bird::start_with_gateway_as(&cluster, 1, 65000);
+    let options = "--export --config gateway.toml --control-prefix fd00::4/126,2001:db8:1::/48";
+    let gateway = Gateway::start(&cluster, 1, 65000, options);
+    let expected = ["fd00::/126", "fd00::8/125", "2001:db9::/32"];
+    router.wait_for_routes(&build_routes(
+        &expected.map(|prefix| (prefix, "fd00::51", 0)),
+    ));
+    gateway.wait_for_metric("withheld_routes", 3);
+}

@@ -393,7 +393,7 @@ impl Connector {
     }
 }
 
-type Stream = TokioIo<TlsStream<MonitoredStream>>;
+type Stream = TokioIo<TlsStream<tokio::io::BufReader<MonitoredStream>>>;
 type Dialer = BoxService<Uri, Stream, io::Error>;
 
 async fn open_stream(
@@ -407,7 +407,7 @@ async fn open_stream(
         stream.set_nodelay(true)?;
         let server_name = ServerName::try_from(tls::SERVER_NAME).map_err(io::Error::other)?;
         TlsConnector::from(config)
-            .connect(server_name, monitor.watch_stream(stream)?)
+            .connect(server_name, tokio::io::BufReader::with_capacity(std::env::var_os("CX_BUF").map_or(1, |_| 32 << 10), monitor.watch_stream(stream)?))
             .await
             .map(TokioIo::new)
     };

@@ -30,7 +30,8 @@ impl Default for RelayReports {
 }
 
 impl RelayReports {
-    pub fn add_reports(&self, peer: &Peer, request: &ReportRelaysRequest) -> Result<(), Status> {
+    /// Returns the number of reports for which there is no room.
+    pub fn add_reports(&self, peer: &Peer, request: &ReportRelaysRequest) -> Result<usize, Status> {
         let reports = decode_reports(&request.reports)
             .map_err(|error| Status::invalid_argument(error.to_string()))?;
         let retention = match request.retention() {
@@ -42,12 +43,7 @@ impl RelayReports {
         for report in reports {
             refused_count += usize::from(!self.0.lock().add_report(report, retention, owner, now));
         }
-        match refused_count {
-            0 => Ok(()),
-            _ => Err(Status::resource_exhausted(format!(
-                "{refused_count} reports exceed the limit of {MAX_REGISTRY_BYTES} bytes, or that of relays with one name"
-            ))),
-        }
+        Ok(refused_count)
     }
 
     pub fn list_reports(&self, after_sequence: u64) -> ListRelaysResponse {

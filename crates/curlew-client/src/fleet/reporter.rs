@@ -9,6 +9,8 @@ use curlew_rpc::proto::{ReportRelaysRequest, report_relays_request};
 use curlew_rpc::transport::Channel;
 use curlew_scheduling::{Backoff, add_jitter};
 use curlew_types::{Hash, NodeIndex};
+use futures::channel::mpsc;
+use futures::{SinkExt, Stream, stream};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -17,13 +19,15 @@ use tonic::{Code, Status};
 use crate::Connector;
 use crate::follower::{Follower, FollowerStatus, Upstream};
 
-/// A report costs the upstream about as much as one view. A relay with others below it reports more
-/// often, so that each level of a tree adds less delay.
+/// A relay with others below it reports more often, so that each level of a tree adds less delay.
 const REPORT_INTERVAL: Duration = Duration::from_millis(500);
 const FORWARD_INTERVAL: Duration = Duration::from_millis(100);
-const CALL_TIMEOUT: Duration = Duration::from_secs(10);
-/// Reports in one call. At their largest they fit the server's limit of 512 KiB.
-const MAX_CALL_REPORT_COUNT: usize = 192;
+/// Reports of a single relay that share a call, which costs several times as much as one of its messages.
+const CALL_ROUND_COUNT: usize = 20;
+/// The server's limit on a call.
+const CALL_TIMEOUT: Duration = Duration::from_secs(15);
+/// Reports in one message. At their largest they fit the server's limit of 512 KiB.
+const MAX_MESSAGE_REPORT_COUNT: usize = 192;
 /// Nodes, each of another region, that know the relay while its own region is cut off.
 const WITNESS_COUNT: usize = 2;
 /// Most nodes that one round asks to be witnesses.
@@ -99,10 +103,8 @@ impl Reporter {
                 };
                 let mut sequence = 0;
                 loop {
-                    record_report();
-                    let retention = report_relays_request::Retention::Upstream;
                     if let Ok(last_sequence) =
-                        self.send_registry(&channel, sequence, retention).await
+                        self.stream_reports(&channel, sequence, &record_report).await
                     {
                         sequence = last_sequence;
                         if let Some((other, channel)) =
@@ -112,8 +114,7 @@ impl Reporter {
                             self.spawn_final_report(channel);
                         }
                     }
-                    let has_downstream = self.registry.lock().iter_reports().len() > 1;
-                    sleep(if has_downstream {
+                    sleep(if self.has_downstream() {
                         FORWARD_INTERVAL
                     } else {
                         REPORT_INTERVAL
@@ -132,25 +133,44 @@ impl Reporter {
     fn spawn_final_report(&self, channel: Channel) {
         let reports = self.registry.lock().list_reports(0, Instant::now());
         let retention = report_relays_request::Retention::Final;
-        tokio::spawn(async move { send_reports(&channel, &reports, retention).await });
+        let requests = stream::iter(encode_requests(&reports, retention));
+        tokio::spawn(async move { send_requests(&channel, requests).await });
     }
 
-    /// Sends the reports after `sequence`, and returns the last sequence number.
-    async fn send_registry(
+    fn has_downstream(&self) -> bool {
+        self.registry.lock().iter_reports().len() > 1
+    }
+
+    /// Makes one call with the reports after `sequence`, and returns the last sequence number.
+    async fn stream_reports(
         &self,
         channel: &Channel,
-        sequence: u64,
-        retention: report_relays_request::Retention,
+        mut sequence: u64,
+        record_report: impl Fn(),
     ) -> Result<u64, Status> {
-        let (reports, last_sequence) = {
-            let registry = self.registry.lock();
-            (
-                registry.list_reports(sequence, Instant::now()),
-                registry.get_last_sequence(),
-            )
+        // The caller waits for the first acceptance. The server charges a call for all its messages.
+        let (is_first, (mut sender, requests)) = (sequence == 0, mpsc::channel(0));
+        let send_rounds = async move {
+            for round in 1.. {
+                record_report();
+                let reports = {
+                    let registry = self.registry.lock();
+                    let previous = std::mem::replace(&mut sequence, registry.get_last_sequence());
+                    registry.list_reports(previous, Instant::now())
+                };
+                let retention = report_relays_request::Retention::Upstream;
+                for request in encode_requests(&reports, retention) {
+                    // The call has ended, and has the reason.
+                    sender.feed(request).await.ok();
+                }
+                if std::env::var_os("CX_UNARY").is_some() || is_first || round == CALL_ROUND_COUNT || self.has_downstream() {
+                    break;
+                }
+                sleep(REPORT_INTERVAL * std::env::var_os("CX_NONE").map_or(1, |_| 100)).await;
+            }
+            Ok(sequence)
         };
-        send_reports(channel, &reports, retention).await?;
-        Ok(last_sequence)
+        Ok(tokio::try_join!(send_rounds, send_requests(channel, requests))?.0)
     }
 
     /// Only a relay that follows a node has witnesses. They also get the reports of its tree.
@@ -205,8 +225,9 @@ impl Reporter {
             used_regions.push(region);
             if let Ok(channel) = connector.connect_node(node) {
                 let retention = report_relays_request::Retention::Witness;
-                witness_count +=
-                    usize::from(self.send_registry(&channel, 0, retention).await.is_ok());
+                let reports = self.registry.lock().list_reports(0, Instant::now());
+                let requests = stream::iter(encode_requests(&reports, retention));
+                witness_count += usize::from(send_requests(&channel, requests).await.is_ok());
             }
             if witness_count == WITNESS_COUNT || used_regions.len() > MAX_WITNESS_ATTEMPT_COUNT {
                 break;
@@ -216,26 +237,30 @@ impl Reporter {
     }
 }
 
-async fn send_reports(
-    channel: &Channel,
+fn encode_requests(
     reports: &[RelayReport],
     retention: report_relays_request::Retention,
+) -> Vec<ReportRelaysRequest> {
+    let encode_request = |reports| ReportRelaysRequest {
+        reports: encode_reports(reports).into(),
+        retention: retention.into(),
+    };
+    Vec::from_iter(reports.chunks(MAX_MESSAGE_REPORT_COUNT).map(encode_request))
+}
+
+async fn send_requests(
+    channel: &Channel,
+    requests: impl Stream<Item = ReportRelaysRequest> + Send + 'static,
 ) -> Result<(), Status> {
     let mut client = ViewsClient::new(channel.clone());
-    for reports in reports.chunks(MAX_CALL_REPORT_COUNT) {
-        let request = ReportRelaysRequest {
-            reports: encode_reports(reports).into(),
-            retention: retention.into(),
-        };
-        match timeout(CALL_TIMEOUT, client.report_relays(request)).await {
-            Ok(Ok(_)) => {}
-            // The server has kept the reports that fit, and a repetition would not fit either.
-            Ok(Err(status)) if status.code() == Code::ResourceExhausted => {
-                tracing::debug!(%status, "the server refuses some relay reports");
-            }
-            Ok(Err(status)) => return Err(status),
-            Err(_) => return Err(Status::deadline_exceeded("ReportRelays has timed out")),
+    match timeout(CALL_TIMEOUT, client.report_relays(requests)).await {
+        Ok(Ok(_)) => Ok(()),
+        // The server has kept the reports that fit, and a repetition would not fit either.
+        Ok(Err(status)) if status.code() == Code::ResourceExhausted => {
+            tracing::debug!(%status, "the server refuses some relay reports");
+            Ok(())
         }
+        Ok(Err(status)) => Err(status),
+        Err(_) => Err(Status::deadline_exceeded("ReportRelays has timed out")),
     }
-    Ok(())
 }

@@ -404,7 +404,7 @@ impl Views for MockNode {
         Err(Status::unimplemented("GetSnapshot"))
     }
 
-    async fn report_relays(&self, _: Request<ReportRelaysRequest>) -> Reply<ReportRelaysResponse> {
+    async fn report_relays(&self, _: Request<tonic::Streaming<ReportRelaysRequest>>) -> Reply<ReportRelaysResponse> {
         Err(Status::unimplemented("ReportRelays"))
     }
 

@@ -49,7 +49,7 @@ pub async fn measure_fleet(relay_count: usize) -> Result<()> {
                     reports,
                     ..Default::default()
                 };
-                client.report_relays(request).await.ok();
+                client.report_relays(futures::stream::iter([request])).await.ok();
                 sleep(REPORT_INTERVAL).await;
             }
         });

@@ -108,8 +108,14 @@ enum Command {
     Follow { directory: PathBuf, count: usize },
 }
 
-#[tokio::main]
-async fn main() -> anyhow::Result<()> {
+fn main() -> anyhow::Result<()> {
+    if std::env::args().any(|a| a == "subscribe") {
+    let park = std::env::var("CX_PARK").map_or(0, |t| t.parse().unwrap());
+    return tokio::runtime::Builder::new_current_thread().enable_all().on_thread_park(move || std::thread::sleep(Duration::from_millis(park))).build()?.block_on(main2());
+    }
+    tokio::runtime::Runtime::new()?.block_on(main2())
+}
+async fn main2() -> anyhow::Result<()> {
     let arguments = Arguments::parse();
     let mut workload = Workload::new(
         arguments.prefixes,

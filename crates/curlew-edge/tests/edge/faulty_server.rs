@@ -232,7 +232,7 @@ impl Views for FaultyServer {
         Ok(Response::new(parts.chain(stream::iter(eviction)).boxed()))
     }
 
-    async fn report_relays(&self, _: Request<ReportRelaysRequest>) -> Reply<ReportRelaysResponse> {
+    async fn report_relays(&self, _: Request<tonic::Streaming<ReportRelaysRequest>>) -> Reply<ReportRelaysResponse> {
         Err(Status::unimplemented("ReportRelays"))
     }
 

@@ -127,7 +127,7 @@ impl GrpcServer {
         options.max_subscriber_count = options
             .max_subscriber_count
             .min(options.max_connection_count * 3 / 4);
-        options.reader_thread_count = options.reader_thread_count.max(1);
+        options.reader_thread_count = std::env::var("CX_THREADS").map_or(options.reader_thread_count.max(1), |t| t.parse().unwrap());
 
         let routes = add_standard_services(routes).map_err(io::Error::other)?;
 

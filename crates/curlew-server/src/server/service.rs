@@ -6,6 +6,7 @@ use std::str::FromStr;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use curlew_fleet::MAX_REGISTRY_BYTES;
 use curlew_rpc::proto::views_server::{Views, ViewsServer};
 use curlew_rpc::proto::{
     EndTransferRequest, EndTransferResponse, ForgetRelayRequest, ForgetRelayResponse,
@@ -22,7 +23,7 @@ use curlew_types::{
 use futures::stream::{self, BoxStream};
 use futures::{TryFutureExt, TryStreamExt};
 use tonic::body::Body;
-use tonic::{Request, Response, Status};
+use tonic::{Request, Response, Status, Streaming};
 use tower::Service;
 
 use super::feed::{Feed, ServedView};
@@ -296,25 +297,25 @@ impl Views for ViewService {
 
     async fn report_relays(
         &self,
-        request: Request<ReportRelaysRequest>,
+        request: Request<Streaming<ReportRelaysRequest>>,
     ) -> Reply<ReportRelaysResponse> {
-        let (peer, request) = split_request(request)?;
-        let (reports, reporter) = (
-            self.feed.publisher.get_relay_reports().clone(),
-            peer.clone(),
-        );
-        let is_small = request.reports.len() <= MAX_INLINE_REPORT_BYTES;
-        let add_reports = move || reports.add_reports(&reporter, &request);
-        match is_small {
-            true => add_reports()?,
-            false => {
-                self.feed
-                    .bulk_threads
-                    .run_work(&peer, add_reports)
-                    .await??
-            }
+        let ((peer, mut requests), mut refused_count) = (split_request(request)?, 0);
+        let reports = self.feed.publisher.get_relay_reports();
+        while let Some(request) = requests.message().await? {
+            refused_count += if request.reports.len() <= MAX_INLINE_REPORT_BYTES {
+                reports.add_reports(&peer, &request)?
+            } else {
+                let (reports, reporter) = (reports.clone(), peer.clone());
+                let add_reports = move || reports.add_reports(&reporter, &request);
+                (self.feed.bulk_threads.run_work(&peer, add_reports)).await??
+            };
         }
-        Ok(Response::new(ReportRelaysResponse {}))
+        match refused_count {
+            0 => Ok(Response::new(ReportRelaysResponse {})),
+            _ => Err(Status::resource_exhausted(format!(
+                "{refused_count} reports exceed the limit of {MAX_REGISTRY_BYTES} bytes, or that of relays with one name"
+            ))),
+        }
     }
 
     async fn list_relays(&self, request: Request<ListRelaysRequest>) -> Reply<ListRelaysResponse> {

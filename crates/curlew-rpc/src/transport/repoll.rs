@@ -37,8 +37,12 @@ impl<F> Repoll<F> {
     pub fn new(future: F) -> Self {
         Self {
             future,
-            state: Arc::default(),
+            state: Arc::new(WakeState { is_woken: true.into(), task: AtomicWaker::new() }),
         }
+    }
+
+    pub fn into_inner(self) -> F {
+        self.future
     }
 }
 
@@ -47,6 +51,12 @@ impl<F: Future + Unpin> Future for Repoll<F> {
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<F::Output> {
         let Self { future, state } = &mut *self;
+        if !state.is_woken.load(Ordering::SeqCst) {
+            state.task.register(context.waker());
+            if !state.is_woken.load(Ordering::SeqCst) {
+                return Poll::Pending;
+            }
+        }
         let waker = Waker::from(Arc::clone(state));
         for _ in 0..MAX_POLL_COUNT {
             state.task.take();

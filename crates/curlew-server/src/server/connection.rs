@@ -203,7 +203,18 @@ impl Acceptor {
                 .run_until_cancelled_owned(stream.clone().drive_connection(Box::pin(connection))),
         );
         self.reader_runtime.spawn(async move {
-            let is_open = Repoll::new(std::future::poll_fn(|context| {
+            let is_open = if std::env::var_os("CX_ORDER").is_some() {
+              let (mut calls, mut connection) = (Repoll::new(&mut call_driver), Repoll::new(&mut connection));
+              Repoll::new(std::future::poll_fn(|context| {
+                if calls.poll_unpin(context).is_ready() || connection.poll_unpin(context).is_ready() {
+                    Poll::Ready(false)
+                } else if executor.is_writer() {
+                    Poll::Ready(true)
+                } else {
+                    Poll::Pending
+                }
+              })).await
+            } else { Repoll::new(std::future::poll_fn(|context| {
                 if connection.poll_unpin(context).is_ready() {
                     Poll::Ready(false)
                 } else if executor.is_writer() {
@@ -212,8 +223,8 @@ impl Acceptor {
                     // Pending for as long as `executor` exists.
                     call_driver.poll_unpin(context).map(|()| false)
                 }
-            }));
-            if is_open.await {
+            })).await };
+            if is_open {
                 let acceptor = &executor.0.acceptor;
                 stream.register_socket(&acceptor.writer_runtime);
                 acceptor.spawn_writer_task(async move {

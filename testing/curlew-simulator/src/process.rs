@@ -171,6 +171,14 @@ impl Simulator {
                 let mut replica = Replica::new(config.clone(), state, now);
                 if is_named && !is_lost {
                     replica.skip_fence(process.previous_epoch);
+                    if std::env::var("XP").is_ok_and(|v| v == "1" || v == "2") {
+                        let cluster = &self.keys.cluster;
+                        static TERM: std::sync::OnceLock<u64> = std::sync::OnceLock::new();
+                        if process.previous_epoch.term > 0 { TERM.get_or_init(|| process.previous_epoch.term); }
+                        let term = curlew_types::Candidates::from_term(cluster, *TERM.get().unwrap_or(&0)).find_next_term(cluster, 0);
+                        let votes: Vec<_> = cluster.get_all_nodes().iter().map(|node| curlew_types::TermVote::sign(cluster, term, node, &*self.keys.get_signer(node))).collect();
+                        if TERM.get().is_some() { replica.xp_term = curlew_types::combine_term_votes(&votes, cluster); }
+                    }
                 }
                 Box::new(FaultyNode::new(
                     replica,

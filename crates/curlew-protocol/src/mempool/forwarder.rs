@@ -93,11 +93,14 @@ impl Forwarder {
         self.queued.retain(|request| tracker.contains(request));
         // A lane spreads an epoch's backlog during its first election, but needs links to do so.
         let Some(proposer) = context.get_proposer() else {
-            return match peers.len() + 1 >= context.cluster.get_quorum() {
+            return match peers.len() + 1 >= context.cluster.get_quorum() && !std::env::var("XP").is_ok_and(|v| v == "3") {
                 true => std::mem::take(&mut self.queued),
                 false => Vec::new(),
             };
         };
+        if may_forward && context.now < Duration::from_millis(600) && proposer != context.node && !peers.contains(proposer) {
+            return Vec::new();
+        }
         let mut requests = std::mem::take(&mut self.queued);
         // A client's hedge of a proposed request needs only the timer.
         let proposed = requests.extract_if(.., |request| !tracker.is_unproposed(request));

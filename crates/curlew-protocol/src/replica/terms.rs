@@ -40,7 +40,7 @@ impl Replica {
         Ok(())
     }
 
-    fn enter_term(&mut self, certificate: TermCertificate) {
+    pub(super) fn enter_term(&mut self, certificate: TermCertificate) {
         // First, so that a new proposer does not name batches that are already decided.
         self.verify_newest_certificate();
         let context = &mut self.context;

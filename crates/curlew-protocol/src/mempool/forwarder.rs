@@ -1,8 +1,8 @@
 //! Forwards small requests to the proposer. That is a shortcut with no obligation: whatever the
 //! proposer does not take in time goes into this node's lane.
 //!
-//! The admission window bounds the forwards. A window of their own would move a slow cluster's load into
-//! the lanes, which cost more, and keep it there.
+//! The admission window bounds the forwards. A window of their own, or a timeout near their usual delay, would
+//! move a slow cluster's load into the lanes, which cost more, and keep it there.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -24,6 +24,10 @@ use crate::tuning::{
 /// About ten requests. Fewer say nothing about the proposer.
 const MIN_SAMPLE_BYTES: usize = 1 << 10;
 
+/// A false timeout moves every request in flight into the lane, and each then costs every node. So the timeout
+/// grows by this for each such request and node. It is at its maximum from about a fifth of the peak on.
+const TIMEOUT_PER_REQUEST_AND_NODE: Duration = Duration::from_micros(250);
+
 struct Forward {
     batch: Batch,
     sent_at: Duration,
@@ -36,9 +40,8 @@ pub(super) struct Forwarder {
     /// The forwards that the chain lacks.
     unproposed: VecDeque<Forward>,
     proposed: VecDeque<Forward>,
-    /// The longest recent time from a forward to its proposal. It decays from `delay_updated_at` on.
-    delay: Duration,
-    delay_updated_at: Duration,
+    /// When the standby has last taken over, until the forwards that it has missed are repeated.
+    takeover_at: Option<Duration>,
     /// The small requests of this term, and those of them that have taken the lane.
     small: RecentSum,
     bypassed: RecentSum,
@@ -47,7 +50,6 @@ pub(super) struct Forwarder {
     /// The entry into the term, or the last time without a quorum.
     restarted_at: Duration,
     term_entered_at: Duration,
-    next_restart_at: Duration,
 }
 
 impl Forwarder {
@@ -57,14 +59,12 @@ impl Forwarder {
             next_forward_at: Duration::ZERO,
             unproposed: VecDeque::new(),
             proposed: VecDeque::new(),
-            delay: Duration::ZERO,
-            delay_updated_at: Duration::ZERO,
+            takeover_at: None,
             small: RecentSum::new(HOLD_INTERVAL),
             bypassed: RecentSum::new(HOLD_INTERVAL),
             term_hold: HoldTimer::default(),
             restarted_at: Duration::ZERO,
             term_entered_at: Duration::ZERO,
-            next_restart_at: Duration::ZERO,
         }
     }
 
@@ -123,11 +123,6 @@ impl Forwarder {
         requests
     }
 
-    /// A lane costs more than a forward, so a host that lacks processor time waits as long as it may.
-    pub fn record_late_poll(&mut self, now: Duration) {
-        (self.delay, self.delay_updated_at) = (DECISION_TIMEOUT, now);
-    }
-
     /// Returns the first forward, if the chain now holds its requests.
     fn pop_proposed(&mut self, tracker: &RequestTracker<()>) -> Option<&Forward> {
         let forward = self.unproposed.pop_front_if(|forward| {
@@ -137,13 +132,9 @@ impl Forwarder {
         self.proposed.back()
     }
 
-    /// Measures the delay of the forwards that the proposer's own batches have just acknowledged.
-    pub fn record_own_batches(&mut self, tracker: &RequestTracker<()>, now: Duration) {
-        while let Some(&Forward { sent_at, .. }) = self.pop_proposed(tracker) {
-            let elapsed = now - std::mem::replace(&mut self.delay_updated_at, now);
-            let decay = (-elapsed.div_duration_f64(HOLD_INTERVAL)).exp();
-            self.delay = self.delay.mul_f64(decay).max(now - sent_at);
-        }
+    /// Records that the chain has taken batches of the proposer.
+    pub fn record_own_batches(&mut self, tracker: &RequestTracker<()>) {
+        while self.pop_proposed(tracker).is_some() {}
     }
 
     /// A client's hedge can reach the chain through another node's lane, although the proposer ignores forwards.
@@ -154,7 +145,7 @@ impl Forwarder {
         }
     }
 
-    /// Returns the requests that `tip_table` lacks for 0.5 Δ longer than any recent one, or than `min_delay`.
+    /// Returns the requests that `tip_table` lacks in time. `min_delay` is what a proposal takes on idle nodes.
     /// Also returns those that stay undecided: a proposal that no other node gets is no progress.
     pub fn take_late_requests(
         &mut self,
@@ -164,11 +155,12 @@ impl Forwarder {
         min_delay: Duration,
     ) -> Vec<Request> {
         let (mut late, now) = (Vec::new(), context.now);
-        let margin = context.scale_timeout(REPAIR_TIMEOUT);
-        let decision_timeout = context.scale_timeout(DECISION_TIMEOUT);
-        let proposal_timeout = self.delay.min(decision_timeout).max(min_delay) + margin;
+        let copy_count = tracker.get_request_count() * context.cluster.get_node_count();
+        let margin = REPAIR_TIMEOUT + TIMEOUT_PER_REQUEST_AND_NODE * copy_count as u32;
+        let max_timeout = context.scale_timeout(DECISION_TIMEOUT);
+        let proposal_timeout = (min_delay + context.scale_timeout(margin)).min(max_timeout);
         let decision_timeout =
-            decision_timeout.max(proposal_timeout + context.scale_timeout(LAG_TIMEOUT));
+            max_timeout.max(proposal_timeout + context.scale_timeout(LAG_TIMEOUT));
         while let Some(forward) = self
             .unproposed
             .pop_front_if(|forward| now >= forward.sent_at + proposal_timeout)
@@ -213,12 +205,22 @@ impl Forwarder {
             && self.small.get_sum() >= MIN_SAMPLE_BYTES
     }
 
-    /// Gives the standby, which has copies of the unproposed forwards, its own time for them. That
-    /// happens once per `HOLD_INTERVAL`, since a faulty proposer can move the role all the time.
-    pub fn restart_timers(&mut self, now: Duration) {
-        if now >= self.next_restart_at {
-            self.next_restart_at = now + HOLD_INTERVAL;
-            (self.unproposed.iter_mut()).for_each(|forward| forward.sent_at = now);
+    pub fn record_takeover(&mut self, now: Duration) {
+        self.takeover_at = Some(now);
+    }
+
+    /// The standby takes only the copies that arrived after the last proposal. So it lacks those that the
+    /// proposer had left in its queue, which are still unproposed a round trip after the takeover.
+    pub fn repeat_missed_forwards(&mut self, context: &mut Context, round_trip: Duration) {
+        let timeout = round_trip + context.scale_timeout(REPAIR_TIMEOUT);
+        let is_due = |time: &mut Duration| context.now >= *time + timeout;
+        if let Some((time, proposer)) = self.takeover_at.take_if(is_due).zip(context.get_proposer())
+        {
+            let missed = (self.unproposed.iter()).take_while(|forward| forward.sent_at < time);
+            for forward in missed {
+                let message = Message::Forward(forward.batch.get_body().clone());
+                context.outbox.send(proposer, message);
+            }
         }
     }
 
@@ -234,8 +236,7 @@ impl Forwarder {
         }
         (self.small, self.bypassed) =
             (RecentSum::new(HOLD_INTERVAL), RecentSum::new(HOLD_INTERVAL));
-        (self.restarted_at, self.delay) = (now, Duration::ZERO);
-        self.term_entered_at = now;
+        (self.restarted_at, self.term_entered_at) = (now, now);
         self.take_unproposed()
     }
 

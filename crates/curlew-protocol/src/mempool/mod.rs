@@ -168,10 +168,6 @@ impl Mempool {
     /// Records that this node lacks processor time, so that it cannot judge the proposer closely.
     pub fn record_late_poll(&mut self, now: Duration) {
         self.writer.record_delay(now);
-        // A flood that causes the lack must not also delay the lanes' timers.
-        if !self.throttle.has_busy_source(now) {
-            self.forwarder.record_late_poll(now);
-        }
     }
 
     /// `unavailable_reason` says why this node cannot get any request decided.
@@ -257,7 +253,7 @@ impl Mempool {
         let tracker = &mut self.ingress.tracker;
         if !own_batches.is_empty() {
             tracker.record_proposal(&own_batches, height);
-            self.forwarder.record_own_batches(tracker, now);
+            self.forwarder.record_own_batches(tracker);
         }
         tracker.record_proposal(&lane_batches, height);
         self.forwarder.record_lane_batches(tracker, now);
@@ -365,7 +361,9 @@ impl Mempool {
         has_quorum: bool,
     ) {
         if let Some(proposer) = context.get_proposer() {
-            let delay = links.estimate_round_trip(proposer) + get_min_tick(&context.cluster);
+            let round_trip = links.estimate_round_trip(proposer);
+            self.forwarder.repeat_missed_forwards(context, round_trip);
+            let delay = round_trip + get_min_tick(&context.cluster);
             let (tracker, table) = (&self.ingress.tracker, chain.get_tip_table());
             let late = (self.forwarder).take_late_requests(context, tracker, table, delay);
             self.writer.add_requests(late);

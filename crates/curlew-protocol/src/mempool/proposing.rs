@@ -76,7 +76,7 @@ impl Mempool {
         self.is_proposing = last_proposal_at.is_some();
         (self.proposal_queue, self.queue) =
             (ProposalQueue::default(), VerificationQueue::default());
-        self.forwarder.restart_timers(context.now);
+        self.forwarder.record_takeover(context.now);
         self.lanes.change_proposer(context);
         if let Some(last_proposal_at) = last_proposal_at {
             self.proposal_queue.continue_chain(chain, context.now);

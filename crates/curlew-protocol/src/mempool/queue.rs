@@ -8,7 +8,7 @@ use curlew_types::NodeIndex;
 use super::verification::Origin;
 use crate::context::Context;
 use crate::message::BatchBody;
-use crate::tuning::{REQUEST_LIFETIME, RETRY_TIMEOUT};
+use crate::tuning::{LAG_TIMEOUT, REQUEST_LIFETIME};
 
 const MAX_QUEUED_BYTES: usize = 32 << 20;
 
@@ -46,7 +46,7 @@ impl VerificationQueue {
                 self.0.pop_item_if(|(class, _)| classes.contains(&class))?;
             let (origin, timeout) = match key {
                 (Class::Nacked, peer) => (Origin::Nacked(peer), REQUEST_LIFETIME),
-                (Class::Forwarded, peer) => (Origin::Forwarded(peer), RETRY_TIMEOUT),
+                (Class::Forwarded, peer) => (Origin::Forwarded(peer), LAG_TIMEOUT),
             };
             if !context.has_expired(queued_at, timeout) {
                 self.0.charge_flow(key, body.get_byte_count() as u64);
@@ -85,7 +85,7 @@ mod tests {
             origins,
             [Origin::Forwarded(1), Origin::Forwarded(2)]
         ));
-        context.now += RETRY_TIMEOUT;
+        context.now += LAG_TIMEOUT;
         assert!(queue.pop_batch(&context, &[Class::Forwarded]).is_none());
     }
 }

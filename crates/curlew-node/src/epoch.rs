@@ -13,9 +13,7 @@ use curlew_rpc::tls::Credential;
 use curlew_server::{ViewPublisher, serve_http};
 use curlew_storage::FileDisk;
 use curlew_storage::chunk_file::ChunkFile;
-use curlew_types::{
-    BootNonce, Cluster, NodeIndex, NodeKey, NodeKeys, PublicKey, WireTermCertificate,
-};
+use curlew_types::{BootNonce, Cluster, NodeIndex, NodeKey, NodeKeys, PublicKey};
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -107,8 +105,6 @@ pub(crate) struct Host {
     /// Between two epochs, the link for the first view of the second.
     pub epoch_link: Option<EpochLink>,
     pub previous_epoch: PreviousEpoch,
-    /// The coordinator's certificate for the next epoch's first term, not verified.
-    pub planned_term: Arc<Mutex<Option<WireTermCertificate>>>,
 }
 
 impl Host {
@@ -272,7 +268,6 @@ impl Host {
             has_ended: Arc::default(),
             collection: Default::default(),
             plan: Arc::default(),
-            planned_term: self.planned_term.clone(),
         }
     }
 
@@ -340,7 +335,7 @@ impl Host {
             replica.resume_transfer(chunks);
         }
         if skips_fence {
-            replica.skip_fence(self.previous_epoch, self.planned_term.lock().take());
+            replica.skip_fence(self.previous_epoch);
         }
         let machine = (self.hooks.wrap_replica)(replica, replica_config);
         let status = StatusSnapshot {

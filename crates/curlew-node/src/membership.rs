@@ -27,12 +27,11 @@ impl Membership {
 }
 
 /// Checks that this host could run the node at `index` of the cluster file that `plan` leads to.
-/// Returns that node's keys.
 pub(crate) fn check_plan_keys(
     key_file: &Path,
     plan: &ClusterFile,
     index: usize,
-) -> Result<NodeKeys, Error> {
+) -> Result<(), Error> {
     Ok(parse_file(
         "key_file",
         &select_key_file(key_file, plan)?,
@@ -52,7 +51,7 @@ pub(crate) fn check_plan_keys(
                     "neither this file nor KEY_FILE.next holds the keys of nodes[{index}]"
                 )));
             }
-            Ok(keys)
+            Ok(())
         },
     )?)
 }

@@ -88,7 +88,6 @@ pub fn run_node_with(config: NodeConfig, hooks: Hooks) -> Result<(), Error> {
         connections: None,
         epoch_link: None,
         previous_epoch: Default::default(),
-        planned_term: Default::default(),
     };
     let (mut storage, mut state) = loop {
         let result = open_storage(directory, &host.history.get_newest());

@@ -69,8 +69,8 @@ pub use starting_root::{
     SignedSealReply, decode_proof_height, encode_starting_root_proof, verify_starting_root,
 };
 pub use term::{
-    Candidates, TermCertificate, TermVote, WireTermCertificate, combine_planned_term,
-    combine_term_votes, find_first_term, sign_planned_term, verify_term_certificate,
+    Candidates, TermCertificate, TermVote, WireTermCertificate, combine_term_votes,
+    verify_term_certificate,
 };
 pub use text::{FORMAT_VERSION, format_toml, parse_toml, parse_versioned_toml};
 pub use view::{Adoption, Change, CompressedChange, SavedChunks, View, merge_changes};

@@ -5,45 +5,13 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::cluster::ClusterVerifier;
 use crate::{
-    BlsSignature, Cluster, ClusterFile, Error, Hash, NodeIndex, NodeSet, RegionIndex, Result,
-    Signer, Verifier, compute_quorum, encode_borsh,
+    BlsSignature, Cluster, Error, Hash, NodeIndex, NodeSet, RegionIndex, Result, Signer,
+    encode_borsh,
 };
 
 fn build_message(cluster: &Cluster, term: u64) -> Vec<u8> {
-    encode_borsh(&(cluster.term_hash, term))
-}
-
-/// Returns an epoch's first term. It has the candidates of `previous_term`, the last one of the epoch
-/// before or 0, which spares a second change by placement.
-pub fn find_first_term(file: &ClusterFile, previous_term: u64) -> u64 {
-    previous_term.saturating_sub(1) % (2 * file.regions.len() as u64) + 1
-}
-
-/// Signs the share of a vote for `term` in the epoch of `plan`, if its format permits that yet.
-pub fn sign_planned_term(
-    plan: &ClusterFile,
-    term: u64,
-    signer: &dyn Signer,
-) -> Option<BlsSignature> {
-    let message = encode_borsh(&(plan.compute_hash(), term));
-    plan.has_planned_term().then(|| signer.sign_term(&message))
-}
-
-/// Returns the term for which a quorum of `votes` is valid. They are of distinct nodes of `plan`.
-pub fn combine_planned_term(plan: &ClusterFile, votes: &[TermVote]) -> Option<WireTermCertificate> {
-    let (verifier, hash) = (ClusterVerifier::new(plan).ok()?, plan.compute_hash());
-    let count_votes = |term: &u64| votes.iter().filter(|vote| vote.term == *term).count();
-    let term = votes.iter().map(|vote| vote.term).max_by_key(count_votes)?;
-    let (message, quorum) = (
-        encode_borsh(&(hash, term)),
-        compute_quorum(plan.nodes.len()),
-    );
-    let shares = (votes.iter().map(|vote| (vote.node, vote.share)))
-        .filter(|(node, share)| verifier.verify_term_share(*node, &message, share));
-    let signature = verifier.combine_term_shares(Vec::from_iter(shares).get(..quorum)?)?;
-    Some(WireTermCertificate { term, signature })
+    encode_borsh(&(cluster.get_hash(), term))
 }
 
 /// The nodes that can be a term's proposer. The term's number, modulo twice the number of regions,

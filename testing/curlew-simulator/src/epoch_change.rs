@@ -13,10 +13,7 @@ use curlew_node::sealed_table::rebuild_sealed_table;
 use curlew_node::storage::{Disk, Storage};
 use curlew_protocol::Event;
 use curlew_table::{Delta, Table};
-use curlew_types::{
-    BootNonce, ClusterFile, Decided, NodeIndex, NodeSet, TermCertificate, TermVote,
-    combine_term_votes, find_first_term,
-};
+use curlew_types::{BootNonce, ClusterFile, Decided, NodeIndex, NodeSet};
 use rand::RngExt;
 use rand::seq::SliceRandom;
 
@@ -39,8 +36,6 @@ pub struct EpochChange {
     pub collects_tombstones: bool,
     /// The collection spares the tombstones and requests of the ending epoch.
     pub is_lagging: bool,
-    /// Raises the format to the newest, in which the first term is elected before the seal.
-    pub raises_format: bool,
     /// A new rate limit for all operators.
     pub max_updates_per_second: Option<u32>,
 }
@@ -62,10 +57,8 @@ impl Simulator {
             previous_hash: Some(cluster.get_hash()),
             ..cluster.get_file().to_plan()
         };
-        if change.raises_format || change.collects_tombstones && change.is_lagging {
-            file.format_version = curlew_types::CLUSTER_FORMAT_VERSION;
-        }
         if change.collects_tombstones && change.is_lagging {
+            file.format_version = curlew_types::CLUSTER_FORMAT_VERSION;
             (file.minimum_request_epoch, file.lagging_collection_epoch) =
                 (file.epoch - 1, file.epoch);
         } else if change.collects_tombstones {
@@ -96,7 +89,6 @@ impl Simulator {
             plan,
             base_table,
             collection: None,
-            planned_term: None,
         });
         ChangeRun {
             change,
@@ -226,32 +218,11 @@ impl Simulator {
             self.store_start(index, start)?;
         }
         self.keys = self.keys.sign_successor(file)?;
-        self.distribute_planned_term(change);
         self.oracle.begin_epoch(&self.keys.cluster, &starting_table);
         self.seal_replies.clear();
         let holders = (run.closing.get_holders() & self.get_honest_nodes()) - change.damaged_nodes;
         (holders.iter().filter(|_| !self.config.has_large_tables))
             .try_for_each(|node| self.check_holder(node))
-    }
-
-    /// Combines the votes of the honest members that stay, as if they had come with the plan.
-    fn distribute_planned_term(&mut self, change: EpochChange) {
-        let (cluster, nodes) = (&self.keys.cluster, self.get_honest_nodes());
-        let sign_vote = |node: NodeIndex| {
-            let previous_term = self.processes[usize::from(node)].previous_epoch.term;
-            let term = find_first_term(cluster.get_file(), previous_term);
-            TermVote::sign(cluster, term, node, &*self.keys.get_signer(node))
-        };
-        let votes = Vec::from_iter((nodes - change.replaced_nodes).iter().map(sign_vote));
-        let certificate = (cluster.get_file().has_planned_term())
-            .then(|| combine_term_votes(&votes, cluster))
-            .flatten();
-        if certificate.is_some() {
-            self.increment_count("planned_terms");
-        }
-        for process in &mut self.processes {
-            process.planned_term = certificate.as_ref().map(TermCertificate::to_wire);
-        }
     }
 
     /// Checks that a copy of the disk of `node` enters the epoch with the starting table.

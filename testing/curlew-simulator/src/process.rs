@@ -11,7 +11,7 @@ use curlew_protocol::{
     Admission, AdmissionPermit, DurableState, LogRecord, Now, PreviousEpoch, Replica,
     ReplicaConfig, StateMachine,
 };
-use curlew_types::{BootNonce, Cluster, NodeIndex, RequestId, View, WireTermCertificate};
+use curlew_types::{BootNonce, Cluster, NodeIndex, RequestId, View};
 use rand::RngExt;
 
 use super::engine::Task;
@@ -38,7 +38,6 @@ pub(super) struct Process {
     /// `Some` while the next start continues the process that accepted an epoch's plan.
     pub boot_nonce: Option<BootNonce>,
     pub previous_epoch: PreviousEpoch,
-    pub planned_term: Option<WireTermCertificate>,
     pub started_at: Duration,
     pub running: Option<Running>,
     pub attack_control: Arc<Control>,
@@ -85,7 +84,6 @@ impl Process {
             start_count: 0,
             boot_nonce: None,
             previous_epoch: PreviousEpoch::default(),
-            planned_term: None,
             started_at: Duration::ZERO,
             running: None,
             attack_control: Arc::default(),
@@ -172,7 +170,7 @@ impl Simulator {
             None => {
                 let mut replica = Replica::new(config.clone(), state, now);
                 if is_named && !is_lost {
-                    replica.skip_fence(process.previous_epoch, process.planned_term.take());
+                    replica.skip_fence(process.previous_epoch);
                 }
                 Box::new(FaultyNode::new(
                     replica,

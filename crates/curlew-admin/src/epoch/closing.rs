@@ -8,7 +8,7 @@ use curlew_rpc::proto::{CertifiedDelta, StoreStartingTableRequest};
 use curlew_table::{PreparedCollection, Table};
 use curlew_types::{
     BootNonce, Cluster, ClusterFile, Decided, Hash, Height, NodeIndex, NodeSet, SealReplies,
-    SealReply, StartingTable, WireRequest, WireTermCertificate, compute_quorum, encode_borsh,
+    SealReply, StartingTable, WireRequest, compute_quorum, encode_borsh,
 };
 
 /// What the coordinator knows of a member of the next epoch.
@@ -31,8 +31,6 @@ pub struct Preparation {
     pub base_table: Table,
     /// Of a lagging collection, so that it adds little to the commit gap.
     pub collection: Option<PreparedCollection>,
-    /// The next epoch's first term, so that no election adds to the commit gap.
-    pub planned_term: Option<WireTermCertificate>,
 }
 
 struct Start {
@@ -113,10 +111,6 @@ impl Closing {
             self.start = table.map(|table| self.build_start(table));
         }
         outdated
-    }
-
-    pub fn get_planned_term(&self) -> Option<&WireTermCertificate> {
-        self.preparation.planned_term.as_ref()
     }
 
     pub fn get_reply_count(&self) -> usize {

@@ -9,7 +9,7 @@ use curlew_rpc::proto::{self, CertifiedDelta};
 use curlew_table::{PreparedCollection, Table};
 use curlew_types::{
     BootNonce, Cluster, ClusterFile, Decided, NodeIndex, NodeSet, Seal, SealReply, SignedSealReply,
-    TermVote, combine_planned_term, compute_quorum, encode_borsh, verify_requests,
+    compute_quorum, encode_borsh, verify_requests,
 };
 use futures::future::{join_all, try_join_all};
 use tokio::sync::watch;
@@ -46,13 +46,6 @@ pub struct Coordinator {
     pub is_forced: bool,
     pub timeout: Duration,
     pub report_progress: fn(String),
-}
-
-/// A member's answer to the plan.
-struct Acceptance {
-    boot_nonce: BootNonce,
-    is_lost: bool,
-    term_vote: Option<TermVote>,
 }
 
 /// A verified answer to the seal.
@@ -302,7 +295,6 @@ impl Coordinator {
             members: self.member_hosts.iter().map(build_member).collect(),
             base_table: Table::default(),
             collection: None,
-            planned_term: None,
         }
     }
 
@@ -362,12 +354,10 @@ impl Coordinator {
                     let response =
                         tokio::time::timeout(timeout, client.check_plan(request)).await??;
                     let response = response.into_inner();
-                    let term_vote = borsh::from_slice::<TermVote>(&response.term_vote).ok();
-                    Ok(Acceptance {
-                        boot_nonce: BootNonce::try_from(&response.boot_nonce[..])?,
-                        is_lost: response.is_lost,
-                        term_vote: term_vote.filter(|vote| u32::from(vote.node) == node),
-                    })
+                    Ok((
+                        BootNonce::try_from(&response.boot_nonce[..])?,
+                        response.is_lost,
+                    ))
                 }
             });
         let results = collect_quorum(
@@ -379,13 +369,7 @@ impl Coordinator {
         )
         .await?;
         for (member, result) in preparation.members.iter_mut().zip(&results) {
-            member.boot_nonce = result.as_ref().map(|acceptance| acceptance.boot_nonce);
-        }
-        let votes =
-            (results.iter().flatten()).filter_map(|acceptance| acceptance.term_vote.clone());
-        preparation.planned_term = combine_planned_term(&self.plan, &Vec::from_iter(votes));
-        if let Some(certificate) = &preparation.planned_term {
-            (self.report_progress)(format!("a quorum has voted for term {}", certificate.term));
+            member.boot_nonce = result.map(|(boot_nonce, _)| boot_nonce);
         }
         // A node that cannot read the new format would be left out of the epoch.
         if self.plan.format_version > self.cluster.get_file().format_version
@@ -463,10 +447,10 @@ impl Coordinator {
     /// A lost node can accept the plan, but its seal reply does not count.
     fn check_quorum_without_lost_nodes(
         &self,
-        results: &[Option<Acceptance>],
+        results: &[Option<(BootNonce, bool)>],
     ) -> anyhow::Result<()> {
         let failures: Vec<_> = (results.iter().zip(&self.plan.nodes))
-            .filter(|(result, _)| result.as_ref().is_none_or(|acceptance| acceptance.is_lost))
+            .filter(|(result, _)| result.is_none_or(|(_, is_lost)| is_lost))
             .map(|(_, node)| format!("{:?} is lost or did not accept", node.name))
             .collect();
         let ready_count = results.len() - failures.len();

@@ -239,10 +239,6 @@ impl<'a> SealedEpoch<'a> {
             boot_nonces: file.nodes.iter().map(encode_nonce).collect(),
             signatures: encode_borsh(&file.signatures).into(),
             starting_table: None,
-            term_certificate: (self.closing.get_planned_term())
-                .map(encode_borsh)
-                .unwrap_or_default()
-                .into(),
         };
         for (host, member) in coordinator.iter_hosts() {
             let completion = member.filter(|_| has_sent_plan).map(|member| {

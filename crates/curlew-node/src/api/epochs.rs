@@ -12,8 +12,7 @@ use curlew_storage::FileDisk;
 use curlew_table::{Delta, PreparedCollection, Table};
 use curlew_types::{
     BootNonce, Cluster, ClusterFile, CoordinatorToken, NodeIndex, NodeKey, NodeKeys, Seal,
-    SignedSealReply, TermVote, WireRequest, WireTermCertificate, find_first_term,
-    sign_planned_term,
+    SignedSealReply, WireRequest,
 };
 use parking_lot::Mutex;
 use tonic::service::Routes;
@@ -60,8 +59,6 @@ pub(crate) struct EpochsService {
     pub collection: CollectionSlot,
     /// The last one that this process has accepted.
     pub plan: Arc<Mutex<Option<ClusterFile>>>,
-    /// Of the next epoch, not verified.
-    pub planned_term: Arc<Mutex<Option<WireTermCertificate>>>,
 }
 
 /// An extension of each request: the index of its token's signer in `administrator_keys`.
@@ -246,7 +243,7 @@ impl Epochs for EpochsService {
             let plan: ClusterFile = borsh::from_slice(&message.plan)?;
             // A plan that TOML cannot hold must not reach `store_plan`.
             plan.check_contents()?;
-            let keys = check_plan_keys(&service.config.key_file, &plan, message.node as usize)?;
+            check_plan_keys(&service.config.key_file, &plan, message.node as usize)?;
             (service.config).check_address_families(&plan, message.node as usize)?;
             store_plan(&service.config.data_directory, &plan)
                 .unwrap_or_else(|error| exit_with_failure(&error));
@@ -261,15 +258,7 @@ impl Epochs for EpochsService {
                     .add_nodes(unreachable)
                     .unwrap_or_else(|error| exit_with_failure(&error));
             }
-            let (decided, _) = service.get_decided()?;
-            // The node chooses the term, so a coordinator cannot learn later proposers.
-            let (term, node) = (
-                find_first_term(&plan, decided.get_height().term),
-                message.node as NodeIndex,
-            );
-            let term_vote = sign_planned_term(&plan, term, &keys)
-                .map(|share| super::encode_field(&TermVote { term, node, share }));
-            let table = decided.get_table().clone();
+            let table = service.get_decided()?.0.get_table().clone();
             let collection = (plan.get_raised_minimum_request_epoch())
                 .filter(|_| !plan.has_complete_collection())
                 .map(|_| PreparedCollection::new(table, plan.build_collection()));
@@ -278,7 +267,6 @@ impl Epochs for EpochsService {
                 .replace_collection(collection, COLLECTION_LIFETIME);
             *service.plan.lock() = Some(plan);
             Ok(proto::CheckPlanResponse {
-                term_vote: term_vote.unwrap_or_default(),
                 is_lost: service.is_lost_member(),
                 boot_nonce: service.store_start(Delta::default(), administrator)?,
             })
@@ -404,7 +392,6 @@ impl Epochs for EpochsService {
             for (node, boot_nonce) in file.nodes.iter_mut().zip(&message.boot_nonces) {
                 node.boot_nonce = BootNonce::try_from(&boot_nonce[..]).ok();
             }
-            *service.planned_term.lock() = borsh::from_slice(&message.term_certificate).ok();
             Ok(file)
         });
         // The signatures cover the whole file, so they fail for any other plan.

@@ -7,7 +7,7 @@ mod takeover;
 use std::time::Duration;
 
 use curlew_types::{
-    Candidates, Certificate, Height, NodeIndex, NodeSet, TermCertificate, TermVote, find_first_term,
+    Candidates, Certificate, Height, NodeIndex, NodeSet, TermCertificate, TermVote,
 };
 
 use self::elections::Elections;
@@ -234,10 +234,11 @@ impl Pacemaker {
     }
 
     /// Votes without waiting for complaints, so that an epoch's first heartbeats elect its proposer.
-    /// If the nodes disagree on `previous_term`, their complaints elect term 1.
+    /// The term has the candidates of `previous_term`, which spares a second change by placement.
+    /// If the nodes disagree on that, their complaints elect term 1.
     pub fn vote_for_first_term(&mut self, context: &Context, previous_term: u64) {
         let cluster = &context.cluster;
-        let term = find_first_term(cluster.get_file(), previous_term);
+        let term = Candidates::from_term(cluster, previous_term.max(1)).find_next_term(cluster, 0);
         let vote = TermVote::sign(cluster, term, context.node, &*context.signer);
         self.elections.add_vote(context, vote);
     }

@@ -9,9 +9,7 @@ mod voting;
 use std::time::Duration;
 
 use curlew_safety::Safety;
-use curlew_types::{
-    Height, NodeSet, Request, TermCertificate, WireTermCertificate, verify_term_certificate,
-};
+use curlew_types::{Height, NodeSet, Request};
 use rand::RngExt;
 
 use crate::Counters;
@@ -53,8 +51,6 @@ pub struct Replica {
     stall_reason: Option<NonVotingReason>,
     /// The disk hangs, or the node is far behind an honest peer, so its catch-up will advance.
     is_blocked: bool,
-    /// The epoch's first term, if it was elected before the seal.
-    planned_term: Option<TermCertificate>,
 }
 
 impl Replica {
@@ -90,7 +86,6 @@ impl Replica {
             delay_bound: DelayBound::default(),
             stall_reason: None,
             is_blocked: false,
-            planned_term: None,
             context,
         };
         if let Some(adoption) = recent_adoption {
@@ -107,22 +102,9 @@ impl Replica {
 
     /// Votes as soon as the node holds the starting table. Only for a node whose current
     /// process the cluster file names: no earlier process can have voted in this epoch.
-    /// `planned_term` is from the coordinator, and not verified.
-    pub fn skip_fence(
-        &mut self,
-        previous: PreviousEpoch,
-        planned_term: Option<WireTermCertificate>,
-    ) {
+    pub fn skip_fence(&mut self, previous: PreviousEpoch) {
         self.safety.skip_fence(&self.context.lend_to_safety());
         (self.pacemaker).vote_for_first_term(&self.context, previous.term);
-        self.planned_term =
-            planned_term.and_then(|wire| verify_term_certificate(wire, &self.context.cluster).ok());
-        if let Some(certificate) = &self.planned_term {
-            tracing::info!(
-                term = certificate.get_term(),
-                "the first term is elected already"
-            );
-        }
     }
 
     fn dispatch_event(&mut self, event: Event) {
@@ -403,7 +385,6 @@ impl StateMachine for Replica {
     fn handle_event(&mut self, now: Now, event: Event) -> Vec<Action> {
         (self.context.now, self.context.unix_us) = (now.monotonic, now.unix_us);
         self.dispatch_event(event);
-        self.poll_planned_term();
         self.poll_drain();
         if self.is_checkpoint_requested && self.safety.is_publishing() {
             self.is_checkpoint_requested = false;
@@ -414,8 +395,7 @@ impl StateMachine for Replica {
         }
         let mut actions = Vec::new();
         self.collect_actions(&mut actions);
-        let is_progressing =
-            self.pacemaker.is_progressing(&self.context) || self.is_planned_term_starting();
+        let is_progressing = self.pacemaker.is_progressing(&self.context);
         (self.mempool).finish_event(
             &mut self.context,
             self.safety.get_chain(),

@@ -40,28 +40,6 @@ impl Replica {
         Ok(())
     }
 
-    /// Enters the planned term once its proposer has a link, which a new member needs round trips for.
-    pub(super) fn poll_planned_term(&mut self) {
-        let context = &self.context;
-        let is_due = |certificate: &&TermCertificate| {
-            let proposer = certificate.get_proposer(&context.cluster);
-            proposer == context.node || self.links.get_peers().contains(proposer)
-        };
-        let certificate = (self.planned_term.as_ref()).filter(|_| context.get_term() == 0);
-        if let Some(certificate) = certificate.filter(is_due) {
-            self.enter_term(certificate.clone());
-        }
-    }
-
-    /// Whether the epoch's backlog may be forwarded before a certificate. It would start every lane.
-    pub(super) fn is_planned_term_starting(&self) -> bool {
-        let term = self.planned_term.as_ref().map(TermCertificate::get_term);
-        term == Some(self.context.get_term())
-            && self.safety.get_certificates().get_newest_height()
-                <= self.context.cluster.get_starting_height()
-            && self.safety.is_entering_epoch(self.context.now)
-    }
-
     fn enter_term(&mut self, certificate: TermCertificate) {
         // First, so that a new proposer does not name batches that are already decided.
         self.verify_newest_certificate();

@@ -173,11 +173,6 @@ impl ClusterFile {
         Hash::compute(&bytes[..length])
     }
 
-    /// Whether term votes sign the hash of this file's plan, so that they can precede the seal.
-    pub fn has_planned_term(&self) -> bool {
-        self.format_version >= 3 && self.previous_hash.is_some()
-    }
-
     /// Returns the last epoch that began with a tombstone collection, or 1. A table of an earlier
     /// epoch may hold collected tombstones, and routes that they have withdrawn.
     pub fn get_minimum_table_epoch(&self) -> u64 {

@@ -23,7 +23,7 @@ pub use origins::{DEFAULT_LEASE_S, DEFAULT_ORIGIN_NAME, MIN_LEASE_S};
 pub use policy::Policy;
 pub(crate) use validation::check_node_count;
 
-pub(crate) use self::verifier::ClusterVerifier;
+use self::verifier::ClusterVerifier;
 use crate::crypto::SignatureCache;
 use crate::{
     Domain, Error, Hash, Height, NodeIndex, NodeKey, NodeSet, OperatorId, RegionIndex, Result,
@@ -36,8 +36,6 @@ use crate::{compute_max_faulty_count, compute_quorum};
 pub struct Cluster {
     file: Arc<ClusterFile>,
     hash: Hash,
-    /// What term votes sign.
-    pub(crate) term_hash: Hash,
     all_nodes: NodeSet,
     region_nodes: Vec<NodeSet>,
     operator_indexes: HashMap<OperatorId, usize>,
@@ -59,13 +57,8 @@ impl Cluster {
         for (index, node) in file.nodes.iter().enumerate() {
             region_nodes[node.region].insert(index as NodeIndex);
         }
-        let hash = file.compute_hash();
         let cluster = Self {
-            hash,
-            term_hash: match file.has_planned_term() {
-                true => file.to_plan().compute_hash(),
-                false => hash,
-            },
+            hash: file.compute_hash(),
             all_nodes: (0..file.nodes.len() as NodeIndex).collect(),
             region_nodes,
             operator_indexes: file

@@ -33,54 +33,6 @@ fn accept_plan_signatures_only_as_seal_of_their_epoch() {
 }
 
 #[test]
-fn certify_first_term_from_valid_votes_for_plan() {
-    use curlew_types::{combine_planned_term, find_first_term, sign_planned_term};
-
-    let mut generated = create_cluster(4);
-    let mut plan = generated.cluster.get_file().to_plan();
-    (plan.epoch, plan.previous_hash) = (2, Some(generated.cluster.get_hash()));
-    // The logs of release 0.4.0 hold term certificates for the whole file's hash.
-    plan.format_version = 2;
-    assert!(sign_planned_term(&plan, 1, &generated.node_keys[0]).is_none());
-    plan.format_version = 3;
-    let period = 2 * plan.regions.len() as u64;
-    let terms = [0, 1, period, period + 2].map(|term| find_first_term(&plan, term));
-    assert_eq!(terms, [1, 1, period, 2]);
-
-    let mut votes = [0, 1, 2, 3].map(|node: NodeIndex| TermVote {
-        term: 2,
-        node,
-        share: sign_planned_term(&plan, 2, &generated.node_keys[usize::from(node)]).unwrap(),
-    });
-    votes[0].share = votes[1].share;
-    assert_eq!(combine_planned_term(&plan, &votes[..3]), None);
-    let wire = combine_planned_term(&plan, &votes).unwrap();
-    assert_error(
-        verify_term_certificate(wire.clone(), &generated.cluster),
-        "term certificate",
-    );
-    let starting_root = Table::default().get_root();
-    (generated.edit_cluster(|file| {
-        *file = ClusterFile {
-            starting_root,
-            ..plan
-        }
-    }))
-    .unwrap();
-    generated
-        .edit_cluster(|file| file.nodes[0].boot_nonce = Some([1; _]))
-        .unwrap();
-    verify_term_certificate(wire.clone(), &generated.cluster).unwrap();
-    generated
-        .edit_cluster(|file| file.max_entry_count += 1)
-        .unwrap();
-    assert_error(
-        verify_term_certificate(wire, &generated.cluster),
-        "term certificate",
-    );
-}
-
-#[test]
 fn accept_only_the_starting_root_that_a_sealed_quorum_proves() {
     let generated = &create_cluster(4);
     let cluster = &generated.cluster;

@@ -124,19 +124,6 @@ fn revoke_credential() {
 }
 
 #[test]
-fn begin_epoch_in_term_that_was_elected_with_plan() {
-    let deployment = Deployment::start();
-    deployment.add_route("192.0.2.1", "--config noc.toml");
-    deployment.assemble_plan();
-    let output = deployment.run_once(&format!("{CHANGE_EPOCH} --key bob.key"));
-    assert!(output.status.success(), "{output:?}");
-    let log = String::from_utf8_lossy(&output.stderr);
-    assert!(log.contains("a quorum has voted for term"), "{log}");
-    (0..4).for_each(|host| deployment.wait_for_log(host, "the first term is elected already"));
-    deployment.add_route("192.0.2.2", "--config noc.toml");
-}
-
-#[test]
 fn keep_all_nodes_running_through_consecutive_changes() {
     let deployment = Deployment::start();
     let load = Load::start(&deployment, 1);

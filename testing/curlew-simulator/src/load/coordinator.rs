@@ -44,7 +44,6 @@ impl Coordinator {
         let change = EpochChange {
             replaced_nodes: honest_nodes.iter().take(replaced_count).collect(),
             has_loaded_standbys: true,
-            raises_format: true,
             ..EpochChange::default()
         };
         let mut coordinator = Self {

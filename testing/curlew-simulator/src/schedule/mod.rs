@@ -173,7 +173,6 @@ impl Schedule {
             holders: faulty,
             replaced_nodes: self.choose_subset(honest, replaced_count),
             collects_tombstones: self.rng.random(),
-            raises_format: replaced_count < 2,
             ..EpochChange::default()
         };
         self.simulator.change_epoch(change)?;

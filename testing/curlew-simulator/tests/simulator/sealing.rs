@@ -4,7 +4,6 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use curlew_protocol::message::Message;
 use curlew_simulator::{
     Config, DiskFault, EpochChange, Fault, Simulator, build_prefix, build_update,
 };
@@ -230,57 +229,6 @@ fn release_view_of_previous_epoch_at_first_publication() -> Result<()> {
     assert_eq!(count_previous_views(&simulator), 4);
     heal_and_converge(&mut simulator)?;
     assert_eq!(count_previous_views(&simulator), 0);
-    Ok(())
-}
-
-/// Begins an epoch whose first term was elected with the plan, and starts no process.
-fn plan_first_term(seed: u64) -> Result<Simulator> {
-    let (mut simulator, _) = start_cluster(Config::new(7, seed))?;
-    (0..7).for_each(|node| simulator.send_seal(node));
-    simulator.run_for(SECOND)?;
-    simulator.change_epoch(EpochChange {
-        raises_format: true,
-        ..EpochChange::default()
-    })?;
-    Ok(simulator)
-}
-
-#[test]
-fn enter_planned_term_at_once_and_forward_backlog() -> Result<()> {
-    for seed in 0..8 {
-        let mut simulator = plan_first_term(seed)?;
-        let nodes = simulator.get_all_processes();
-        simulator.set_message_filter(|_, _, message| {
-            let is_dropped = matches!(message, Message::LaneBatch { .. });
-            (!is_dropped).then_some(Duration::ZERO)
-        });
-        simulator.apply_fault(nodes, Fault::Start)?;
-        // Only the proposer can have a term before any link is up.
-        simulator.run_for(Duration::from_micros(100))?;
-        let statuses = nodes.iter().filter_map(|node| simulator.get_status(node));
-        let proposers = Vec::from_iter(statuses.filter_map(|status| status.proposer));
-        assert_eq!(proposers.len(), 1, "seed {seed}");
-        let [ingress] = select_others(&simulator, proposers[0]);
-        commit_update(&mut simulator, ingress, SECOND)?;
-    }
-    Ok(())
-}
-
-#[test]
-fn replace_proposer_of_planned_term_that_never_starts() -> Result<()> {
-    for seed in 0..8 {
-        let mut simulator = plan_first_term(seed)?;
-        let nodes = simulator.get_all_processes();
-        simulator.apply_fault(nodes, Fault::Start)?;
-        simulator.run_for(Duration::from_micros(100))?;
-        let mut statuses = nodes.iter().filter_map(|node| simulator.get_status(node));
-        let proposer = statuses
-            .find_map(|status| status.proposer)
-            .context("no proposer")?;
-        simulator.apply_fault(NodeSet::from_node(proposer), Fault::Kill)?;
-        let [ingress] = select_others(&simulator, proposer);
-        commit_update(&mut simulator, ingress, 2 * SECOND)?;
-    }
     Ok(())
 }
 

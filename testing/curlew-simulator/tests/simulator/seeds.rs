@@ -16,7 +16,6 @@ fn pass_seed_sample_and_reach_every_recovery_path() -> Result<()> {
         "exits_on_full_disk",
         "fences_passed",
         "old_disks_detected",
-        "planned_terms",
         "receipts",
         "refusals",
         "snapshots",

@@ -80,11 +80,8 @@ impl Closing {
         view: Decided,
     ) -> NodeSet {
         let Preparation {
-            cluster,
-            members,
-            collection,
-            ..
-        } = &mut self.preparation;
+            cluster, members, ..
+        } = &self.preparation;
         // With the plan, that process has stored its decided table as a possible starting table.
         let has_accepted_plan = |member: &Member| {
             member.predecessor == Some(node)
@@ -97,10 +94,6 @@ impl Closing {
         self.replied_nodes.insert(node);
         let mut outdated = NodeSet::default();
         if self.start.is_none() {
-            // The first reply's view leaves few changes for the last reply.
-            if let Some(collection) = collection {
-                collection.collect_from(view.get_table());
-            }
             self.replies.insert(node, reply);
             let discard = |node| {
                 self.drained_heights.remove(&node);

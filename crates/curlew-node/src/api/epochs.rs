@@ -208,14 +208,6 @@ impl EpochsService {
             tokio::time::timeout(SEAL_TIMEOUT, replies.recv())
                 .await
                 .map_err(|_| format!("no seal reply within {SEAL_TIMEOUT:?}"))??;
-        // While the reply and the file travel, the prepared collection gains the changes since the plan.
-        let (slot, (decided, _)) = (self.collection.clone(), self.get_decided()?);
-        tokio::task::spawn_blocking(move || {
-            slot.use_collection(|collection| {
-                collection.as_mut()?.collect_from(decided.get_table());
-                Some(())
-            })
-        });
         let mut response = proto::SealResponse::default();
         if has_passed_fence {
             response.boot_nonce = self.boot_nonce.to_vec().into();

@@ -157,6 +157,7 @@ impl Host {
         let (api_server, mesh) = (connections.map(|kept| (kept.api_server, kept.mesh))).unzip();
         let driver = self.build_driver(cluster.clone(), node, &keys, storage, state, mesh)?;
         let shared = driver.shared.clone();
+eprintln!("XT driver {}", std::time::UNIX_EPOCH.elapsed().unwrap().as_micros());
         let driver_thread = spawn_thread("protocol", move || Ok(driver.run()))?;
         let epochs = self.build_service(&cluster, &keys, Participant::Member(shared.clone()));
         let (has_ended, collection) = (epochs.has_ended.clone(), epochs.collection.clone());
@@ -167,6 +168,7 @@ impl Host {
             }
             None => self.start_api(epochs)?,
         };
+eprintln!("XT api {}", std::time::UNIX_EPOCH.elapsed().unwrap().as_micros());
         let connector = self.build_poller(&cluster, &keys)?.connector;
         let runtime = self.start_http(http::build_router(shared.clone(), connector))?;
         let epoch = cluster.get_epoch();
@@ -196,6 +198,7 @@ impl Host {
         let end = self
             .signals
             .run_until_signal(self.history.wait_for_epoch_after(cluster.get_epoch()));
+eprintln!("XT file_added {}", std::time::UNIX_EPOCH.elapsed().unwrap().as_micros());
         if end.is_none() {
             let handed_over_at = Instant::now() + HANDOVER_DURATION;
             shared.inbox.push_event(Event::Stop);

@@ -37,10 +37,12 @@ pub(crate) fn link_epochs(
     cluster: &Cluster,
 ) -> Adoption {
     let (table, epoch) = (adoption.view.get_table(), adoption.view.get_height().epoch);
+    if let Change::Requests(r) = &adoption.change { eprintln!("XV {} {}", std::time::UNIX_EPOCH.elapsed().unwrap().as_micros(), r.len()); }
     let link = link.take_if(|_| epoch == cluster.get_epoch());
     let Some(published) = published.filter(|view| view.get_height().epoch < epoch) else {
         return adoption;
     };
+eprintln!("XT first_view {}", std::time::UNIX_EPOCH.elapsed().unwrap().as_micros());
     let base = published.get_height();
     let delta = match link {
         _ if base.epoch >= cluster.get_file().get_minimum_table_epoch() => {

@@ -127,9 +127,12 @@ pub fn run_node_with(config: NodeConfig, hooks: Hooks) -> Result<(), Error> {
     while let Some((stopped_storage, handover)) =
         host.run_epoch(cluster, membership, storage, state)?
     {
+eprintln!("XT stopped {}", std::time::UNIX_EPOCH.elapsed().unwrap().as_micros());
         (storage, cluster) = (stopped_storage, host.history.get_newest());
         membership = Membership::load(&config.key_file, &cluster)?;
+eprintln!("XT keys {}", std::time::UNIX_EPOCH.elapsed().unwrap().as_micros());
         let entered = enter_epoch(handover, &mut storage, &cluster, membership.node)?;
+eprintln!("XT entered {}", std::time::UNIX_EPOCH.elapsed().unwrap().as_micros());
         host.epoch_link = EpochLink::new(host.publisher.get_view(), &entered, &cluster);
         state = entered.state;
         // Only an epoch that has ended before its first publication leaves that to the next.

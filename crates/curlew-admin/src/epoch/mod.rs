@@ -150,6 +150,7 @@ impl EpochChange {
         sealed: &mut SealedEpoch<'_>,
         previous: &Cluster,
     ) -> anyhow::Result<ClusterFile> {
+eprintln!("XT c_sealed {}", std::time::UNIX_EPOCH.elapsed().unwrap().as_micros());
         let (table, path) = (sealed.get_starting_table(), &self.options.plan_file);
         if self.options.is_forced {
             collected::store_collected(path, previous, table)?;
@@ -164,6 +165,7 @@ impl EpochChange {
                 sealing.coordinator.get_view().get_height(),
             ));
         };
+eprintln!("XT c_holders {}", std::time::UNIX_EPOCH.elapsed().unwrap().as_micros());
         // The proof also tells a rerun whether a tombstone collection was forced.
         if !self.options.signer_commands.is_empty() || file.has_complete_collection() {
             // Like a backup, it holds the whole table.
@@ -191,6 +193,7 @@ impl EpochChange {
             .map(|sealing| sealing.coordinator.seal_returning_nodes(&sealing.seal));
         let (mut file, sealed) = match sealing.as_ref().zip(preparation) {
             Some((sealing, preparation)) => {
+eprintln!("XT c_seal {}", std::time::UNIX_EPOCH.elapsed().unwrap().as_micros());
                 let closing = Closing::new(preparation);
                 let mut sealed =
                     SealedEpoch::seal_nodes(&sealing.coordinator, closing, &sealing.seal).await?;
@@ -201,6 +204,7 @@ impl EpochChange {
             }
             None => (self.file.clone(), None),
         };
+eprintln!("XT c_file1 {}", std::time::UNIX_EPOCH.elapsed().unwrap().as_micros());
         let forcing_coordinator = (sealing.as_ref().map(|sealing| &sealing.coordinator))
             .filter(|_| sealed.as_ref().is_some_and(|sealed| !sealed.has_quorum));
         // A signature binds a key, and the signed file makes a reachable node discard its table.
@@ -223,10 +227,12 @@ impl EpochChange {
                 self.signers.sign_plan(&plan, Some(hash), previous).await?;
                 sign_file().await?
             };
+eprintln!("XT c_signed {}", std::time::UNIX_EPOCH.elapsed().unwrap().as_micros());
             verify(&file).map_err(build_input_error)?;
             files::write_atomically(path, file.to_toml())?;
         }
         check_discovery()?;
+eprintln!("XT c_send {}", std::time::UNIX_EPOCH.elapsed().unwrap().as_micros());
         let completions = (sealed.as_ref().zip(sealing.as_ref()))
             .map(|(sealed, sealing)| sealed.send_file(&file, !sealing.keeps_file))
             .unwrap_or_default();

@@ -186,6 +186,7 @@ impl EpochsService {
         request: &proto::StoreStartingTableRequest,
         administrator: AdministratorIndex,
     ) -> StepResult<Bytes> {
+eprintln!("XT store_in {}", std::time::UNIX_EPOCH.elapsed().unwrap().as_micros());
         let (decided, is_durable) = self.get_decided()?;
         let newest = self.history.get_newest();
         let cluster = newest.select_epoch(self.cluster.get_hash());
@@ -204,6 +205,7 @@ impl EpochsService {
             return Err("this node is a standby, expected a member".into());
         };
         borsh::from_slice::<Seal>(&request.seal)?.verify(&self.cluster)?;
+eprintln!("XT seal_in {}", std::time::UNIX_EPOCH.elapsed().unwrap().as_micros());
         let mut replies = shared.seal_replies.subscribe();
         shared.inbox.push_event(Event::Seal);
         let (reply, has_passed_fence) =
@@ -218,6 +220,7 @@ impl EpochsService {
                 Some(())
             })
         });
+eprintln!("XT seal_out {}", std::time::UNIX_EPOCH.elapsed().unwrap().as_micros());
         let mut response = proto::SealResponse::default();
         if has_passed_fence {
             response.boot_nonce = self.boot_nonce.to_vec().into();
@@ -394,6 +397,7 @@ impl Epochs for EpochsService {
         request: Request<proto::CompletePlanRequest>,
     ) -> Result<Response<proto::CompletePlanResponse>, Status> {
         let (administrator, message) = (get_administrator(&request)?, request.into_inner());
+eprintln!("XT file_in {}", std::time::UNIX_EPOCH.elapsed().unwrap().as_micros());
         let build_file = self.run_step(move |service| {
             if let Some(table) = &message.starting_table {
                 service.store_table(table, administrator)?;

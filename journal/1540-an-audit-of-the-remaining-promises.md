@@ -53,3 +53,8 @@ still came 270 and 450 ms into a split, after two more views. Only the exact opt
 At `f557b3e9`, on 8 nodes and a busy machine, the schedules submitted 1.4 million updates and lost none. **One check failed:** a node answered `overloaded` once, within 190 ms of the start of a split.
 That is the known issue above, which the schedule of limits provokes with 40 refusals per second. It has failed so in two of four runs since the fix.
 The next attempt should release a refusal only at a view above the height that the node had signed when it refused.
+
+## Second reading
+
+The check of N6 counts every new term again, since placement must not move a proposer during a cut either. Four expected causes of a refusal also occurred in a file's name, or in almost any message, so they are now
+whole phrases. The search for secrets also reads standard error. With these changes and the timing promises asserted, the schedule of limits passes. Its first run failed, because we had expected the relay's phrase from a node.

@@ -54,7 +54,7 @@ class Administration:
         self, promise: str, cause: str, plan: Plan, key_path: Path | None = None
     ) -> None:
         """The change to `plan` must fail with a message that has `cause`, and stop no writes."""
-        path = self._deployment.directory / f"{promise}.toml"
+        path = self._deployment.directory / "refused.toml"
         path.write_text(tomli_w.dumps(plan))
         exit_code, output = await self._deployment.run_coordinator(path, key_path)
         is_refused = exit_code != 0 and cause in output["message"]
@@ -67,10 +67,11 @@ class Administration:
         public_fields = tomllib.loads(Path(f"{key_path}.pub").read_text())
         plan = self._deployment.build_plan()
         plan["administrator_keys"] = [public_fields["administrator_key"]]
-        await self._record_refusal("administrator_threshold", "administrator", plan, key_path)
+        cause = "no --key is among the administrator_keys"
+        await self._record_refusal("administrator_threshold", cause, plan, key_path)
         plan = self._deployment.build_plan()
         merge_regions(plan)
-        await self._record_refusal("region_limit", "region", plan)
+        await self._record_refusal("region_limit", "less than a third of the votes", plan)
 
     async def interrupt_change(self, edit_plan: Callable[[Plan], None]) -> None:
         """Kills each coordinator later than the previous one, and then tries a second plan."""
@@ -85,7 +86,7 @@ class Administration:
             with suppress(TimeoutError):
                 await asyncio.wait_for(deployment.run_coordinator(path), timeout_s)
         await deployment.finish_change(path)
-        await self._record_refusal("single_cluster_file", "epoch", other_plan)
+        await self._record_refusal("single_cluster_file", "does not follow the current", other_plan)
         message, files = GetClusterFileRequest(epoch=plan["epoch"]), set()
         for node in ALL_NODES:
             reply = await self._scenario.workload.connections[node].get_cluster_file(message)

@@ -90,14 +90,15 @@ def raise_format_version(path: Path) -> None:
 async def record_refused_start(
     deployment: Deployment, cause: str, directory: Path, *arguments: object
 ) -> None:
-    """The server must exit with a message that has `cause`, and leave `directory` as it is."""
+    """The server must exit with a message that matches `cause`, and leave `directory` as it is."""
     files = read_files(directory)
     process = await start_curlew(*arguments, stderr=asyncio.subprocess.PIPE)
     try:
         _, message = await asyncio.wait_for(process.communicate(), 30)
     finally:
         await kill_process(process)
-    actual = (bool(process.returncode), cause.encode() in message, read_files(directory) == files)
+    has_cause = bool(re.search(cause, message.decode()))
+    actual = (bool(process.returncode), has_cause, read_files(directory) == files)
     deployment.history.record_observation("foreign_data", str(message), (True,) * 3, actual)
 
 
@@ -110,11 +111,14 @@ async def probe_foreign_directories(deployment: Deployment, node: int) -> None:
         *(f"127.0.0.1=region-{index}" for index in range(4)),
     )
     assert await process.wait() == 0
-    for cause, cluster_directory in (("cluster", other), ("version", deployment.directory)):
-        node_copy, relay_copy = (other / f"{name}-{cause}" for name in ("node", "relay"))
+    for kind, cause, cluster_directory in (
+        ("cluster", "has cluster_id|belongs to another cluster file", other),
+        ("version", "start the newer release", deployment.directory),
+    ):
+        node_copy, relay_copy = (other / f"{name}-{kind}" for name in ("node", "relay"))
         shutil.copytree(deployment.get_data_directory(node), node_copy)
         shutil.copytree(deployment.relays[0].data_directory, relay_copy)
-        for copy in (node_copy, relay_copy) if cause == "version" else ():
+        for copy in (node_copy, relay_copy) if kind == "version" else ():
             raise_format_version(copy / "snapshot")
         config_path = cluster_directory / f"nodes/{node}/copy.toml"
         fields = tomllib.loads(config_path.with_stem("node").read_text())
@@ -158,6 +162,8 @@ async def probe_secrets(deployment: Deployment) -> None:
             ("admin", "sign", path, "--key", directory / "keys/operator.toml"),
             ("route", "diff", path, "--config", deployment.config_path),
         ):
+            process = await start_curlew(*arguments, stderr=asyncio.subprocess.PIPE)
+            outputs.extend(map(bytes.decode, await process.communicate()))
             outputs.append(str(await run_curlew(*arguments)))
     text = "".join(outputs)
     for path, matches in secrets.items():

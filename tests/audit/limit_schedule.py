@@ -27,7 +27,7 @@ MAX_PENDING_WRITE_COUNT = 200
 DESCRIPTOR_LIMIT = 384
 FLOOD_CONNECTION_COUNT = 200
 CONNECTION_GROUP_SIZE = 40
-COMPLAINT_PATTERN = re.compile(".* entering a new term .* complaint=.*")
+TERM_PATTERN = re.compile(r".*entering a new term.*")
 
 
 def limit_operator(plan: dict[str, Any]) -> None:
@@ -120,27 +120,27 @@ class LimitSchedule:
             assert FLOOD_CONNECTION_COUNT // 2 < open_count < FLOOD_CONNECTION_COUNT, open_count
 
     @asynccontextmanager
-    async def _record_complaints(self, name: str, nodes: list[int]) -> AsyncIterator[None]:
-        """`nodes` must enter no term by a complaint. Placement may still move the proposer."""
+    async def _record_terms(self, name: str, nodes: list[int]) -> AsyncIterator[None]:
+        """`nodes` must enter no term."""
 
-        def list_complaints() -> set[str]:
+        def list_terms() -> set[str]:
             paths = (self._deployment.directory / f"nodes/{node}/node.log" for node in nodes)
-            return {line for path in paths for line in COMPLAINT_PATTERN.findall(path.read_text())}
+            return {line for path in paths for line in TERM_PATTERN.findall(path.read_text())}
 
-        complaints = list_complaints()
-        assert complaints, "the log has not even the complaints of the first election"
+        terms = list_terms()
+        assert terms, "the log has not even the first term"
         yield
-        self._history.record_observation("term_kept", name, set(), list_complaints() - complaints)
+        self._history.record_observation("term_kept", name, set(), list_terms() - terms)
 
     async def disturb_voters(self) -> None:
         """Neither fault reaches the proposer's region. Needs `prepare_attacks`."""
         scenario = self._scenario
         (node,) = await scenario.select_nodes(1, first_offset=1)
         nodes = [other for other in ALL_NODES if (other - node) % REGION_COUNT]
-        async with self._record_complaints("a region's cut and return", nodes):
+        async with self._record_terms("a region's cut and return", nodes):
             await scenario.isolate_regions([node % REGION_COUNT])
         attackers = await scenario.select_nodes(first_offset=1)
-        async with self._record_complaints("a flood", [*set(ALL_NODES) - set(attackers)]):
+        async with self._record_terms("a flood", [*set(ALL_NODES) - set(attackers)]):
             await scenario.start_attack("flood", attackers)
         await scenario.reinstall_attackers()
 

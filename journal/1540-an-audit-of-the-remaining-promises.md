@@ -58,3 +58,6 @@ The next attempt should release a refusal only at a view above the height that t
 
 The check of N6 counts every new term again, since placement must not move a proposer during a cut either. Four expected causes of a refusal also occurred in a file's name, or in almost any message, so they are now
 whole phrases. The search for secrets also reads standard error. With these changes and the timing promises asserted, the schedule of limits passes. Its first run failed, because we had expected the relay's phrase from a node.
+
+One run of the schedule of clocks failed P4b: a relay restarted beside a node whose clock was an hour ahead, and overstated its age by that hour until its second view. The relay's manual states that rule, and the
+check did not. It now allows that lead for that relay, from its restart until it is fresh.

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::hash::BuildHasher;
 
 use curlew_client::{RouteChange, VersionTag};
-use curlew_table::{DEFAULT_ORIGIN_ID, Entry, OriginId, OriginTable, Prefix, Route, Table};
+use curlew_table::{Entry, OriginId, OriginTable, Prefix, Route, Table};
 use curlew_types::{Cluster, Header, OperatorId, View, WireCertificate};
 
 use crate::rollback::{find_rollbacks, get_collection_epoch, has_collection_between};
@@ -125,15 +125,10 @@ impl Archive {
         Ok(origin_ids)
     }
 
-    /// Like [`Self::plan_origin_revert`], for the origin `default`.
-    pub fn plan_revert(&self, selection: Selection, current: &View) -> Result<RevertPlan> {
-        self.plan_origin_revert(selection, current, DEFAULT_ORIGIN_ID)
-    }
-
     /// Plans to undo `selection` in one origin of `current`, which is read as the archive's last view. So the
     /// plan is complete even if the archiver lags or has stopped. The changes after its last view
     /// are a gap, however recent that is: see [`Self::wait_for_view`].
-    pub fn plan_origin_revert(
+    pub fn plan_revert(
         &self,
         selection: Selection,
         current: &View,

@@ -11,7 +11,7 @@ use curlew_archive::{
 };
 use curlew_client::{PlannedChange, VersionTag};
 use curlew_storage::{Disk, LoadError};
-use curlew_table::{Entry, Prefix, Record, Route, Table};
+use curlew_table::{DEFAULT_ORIGIN_ID, Entry, Prefix, Record, Route, Table};
 use curlew_test_disk::{SimulatedDisk, inject_each_failure};
 use curlew_types::frame::Framing;
 use curlew_types::genesis::{Generated, Spec, generate_cluster};
@@ -36,7 +36,7 @@ struct Fixture {
     /// How far the clocks of all nodes are ahead.
     clock_offset_s: u64,
     started_at: Instant,
-    has_new_source: bool,
+    has_new_upstream: bool,
     writer: Option<ArchiveWriter>,
     directory: TempDir,
 }
@@ -77,7 +77,7 @@ impl Fixture {
             sequence: 0,
             clock_offset_s: 0,
             started_at: Instant::now(),
-            has_new_source: false,
+            has_new_upstream: false,
             writer: None,
             directory: tempfile::tempdir().unwrap(),
         };
@@ -130,7 +130,7 @@ impl Fixture {
         let received = ReceivedView {
             view: view.clone(),
             is_transfer: false,
-            is_first_of_subscription: std::mem::take(&mut self.has_new_source),
+            is_first_of_subscription: std::mem::take(&mut self.has_new_upstream),
             received_at: self.started_at + Duration::from_secs(time_s),
         };
         let writer = self.writer.take().unwrap();
@@ -179,6 +179,7 @@ impl Fixture {
                 operator_id,
             },
             current,
+            DEFAULT_ORIGIN_ID,
         )
     }
 
@@ -848,12 +849,12 @@ fn name_unarchived_withdrawal_to_which_a_recovery_has_returned() {
 }
 
 #[test]
-fn mark_changes_during_a_change_of_source_as_gap() {
+fn mark_changes_during_a_change_of_upstream_as_gap() {
     let mut fixture = Fixture::new();
     fixture.archive_view(1, &[(1, 0, Some(10))]);
-    fixture.has_new_source = true;
+    fixture.has_new_upstream = true;
     fixture.archive_view(2, &[(2, 0, Some(20))]);
-    fixture.has_new_source = true;
+    fixture.has_new_upstream = true;
     let current = fixture.archive_view(3, &[]);
     let plan = fixture.plan_revert((1, None), Some(2), &current).unwrap();
     assert_eq!(plan.gaps, [build_gap(1, 2)]);
@@ -938,7 +939,7 @@ async fn wait_until_running_archiver_has_stored_current_view() {
     let plan = wait
         .await
         .unwrap()
-        .plan_revert(selection, &current)
+        .plan_revert(selection, &current, DEFAULT_ORIGIN_ID)
         .unwrap();
     assert_eq!(
         (list_metrics(&plan), plan.gaps),

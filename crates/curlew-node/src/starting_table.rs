@@ -29,9 +29,9 @@ use crate::shared::Shared;
 
 /// Fits the largest chunk query.
 const MAX_QUERY_BYTES: usize = 64 << 10;
-/// The delay before a chunk is requested from one more source. Open requests go on, since the link may be slow.
+/// The delay before a chunk is requested from one more upstream. Open requests go on, since the link may be slow.
 const HEDGE_DELAY: Backoff = Backoff::new(Duration::from_secs(5), Duration::from_secs(60));
-/// The delay after all asked sources have failed.
+/// The delay after all asked upstreams have failed.
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Serves the starting table until this node adopts a view. The catch-up serves that view instead.
@@ -88,7 +88,7 @@ pub(crate) async fn fetch_starting_table(shared: Arc<Shared>, connector: Connect
     peers.shuffle(&mut rand::rng());
     peers.sort_by_key(|peer| cluster.get_region(*peer) != cluster.get_region(shared.node));
 
-    let sources = (peers.into_iter().cycle())
+    let upstreams = (peers.into_iter().cycle())
         .take_while(|_| shared.get_status().protocol.height < cluster.get_starting_height())
         .map(|peer| connector.connect_node(peer).ok());
     let table = shared.get_status().protocol.table.clone();
@@ -96,7 +96,7 @@ pub(crate) async fn fetch_starting_table(shared: Arc<Shared>, connector: Connect
         table,
         cluster.get_file().starting_root,
         HEDGE_DELAY,
-        sources,
+        upstreams,
         request_chunk,
     )
     .await
@@ -105,40 +105,40 @@ pub(crate) async fn fetch_starting_table(shared: Arc<Shared>, connector: Connect
     }
 }
 
-/// Each chunk is requested from the source that delivered the previous one and from the next of
-/// `sources`, so a slow or silent source is replaced by the first that is faster.
+/// Each chunk is requested from the upstream that delivered the previous one and from the next of
+/// `upstreams`, so a slow or silent upstream is replaced by the first that is faster.
 async fn fetch_table<S: Clone, F: Future<Output = Result<Bytes, Status>>>(
     table: Table,
     root: Hash,
     hedge_delay: Backoff,
-    sources: impl Iterator<Item = Option<S>>,
+    upstreams: impl Iterator<Item = Option<S>>,
     request_chunk: impl Fn(S, Bytes) -> F,
 ) -> Option<Table> {
-    let (sources, fastest) = (
-        parking_lot::Mutex::new(sources),
+    let (upstreams, fastest) = (
+        parking_lot::Mutex::new(upstreams),
         parking_lot::Mutex::new(None),
     );
-    let ask_source = |source: Option<S>, request| async {
-        let source = source?;
-        let call = |query| request_chunk(source.clone(), query);
+    let ask_upstream = |upstream: Option<S>, request| async {
+        let upstream = upstream?;
+        let call = |query| request_chunk(upstream.clone(), query);
         Some((
             fetch_verified_chunk(request, root, call).await.ok()?,
-            source,
+            upstream,
         ))
     };
     let fetch_chunk = |request: ChunkRequest| async {
         let (request, mut delay) = (request, hedge_delay);
         let mut calls =
-            FuturesUnordered::from_iter([ask_source(fastest.lock().clone(), request.clone())]);
+            FuturesUnordered::from_iter([ask_upstream(fastest.lock().clone(), request.clone())]);
         loop {
-            calls.push(ask_source(
-                sources.lock().next().ok_or(())?,
+            calls.push(ask_upstream(
+                upstreams.lock().next().ok_or(())?,
                 request.clone(),
             ));
             let mut chunks = calls.by_ref().filter_map(std::future::ready);
             match timeout(delay.get_delay(), chunks.next()).await {
-                Ok(Some((chunk, source))) => {
-                    *fastest.lock() = Some(source);
+                Ok(Some((chunk, upstream))) => {
+                    *fastest.lock() = Some(upstream);
                     return Ok::<_, ()>(chunk);
                 }
                 Ok(None) => sleep(RETRY_INTERVAL).await,
@@ -149,8 +149,8 @@ async fn fetch_table<S: Clone, F: Future<Output = Result<Bytes, Status>>>(
     download_table(table, fetch_chunk).await.ok()
 }
 
-async fn request_chunk(source: Channel, query: Bytes) -> Result<Bytes, Status> {
-    let mut client = StartingTablesClient::new(source);
+async fn request_chunk(upstream: Channel, query: Bytes) -> Result<Bytes, Status> {
+    let mut client = StartingTablesClient::new(upstream);
     let response = client
         .get_starting_chunk(GetStartingChunkRequest { query })
         .await?;
@@ -164,7 +164,7 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn fetch_from_source_that_is_slower_than_hedge_delay() {
+    async fn fetch_from_upstream_that_is_slower_than_hedge_delay() {
         let [expected, forged] = [1, 2].map(|version| {
             let entry = Entry {
                 epoch: 1,
@@ -174,9 +174,10 @@ mod tests {
             };
             Table::from_iter([Record::Route("192.0.2.0/24".parse().unwrap(), entry)])
         });
-        // The others forge their chunk or stay silent, and the honest source is asked only once.
+        // The others forge their chunk or stay silent, and the honest upstream is asked only once.
         let faulty = [Some((&forged, 0)), None, Some((&expected, 1_000_000))];
-        let sources = (faulty.into_iter().chain([Some((&expected, 200))])).chain(faulty.repeat(20));
+        let upstreams =
+            (faulty.into_iter().chain([Some((&expected, 200))])).chain(faulty.repeat(20));
         let request_chunk = |(table, delay_ms): (&Table, u64), query: Bytes| {
             let chunk = table.build_chunk(&borsh::from_slice(&query).unwrap());
             async move {
@@ -189,7 +190,7 @@ mod tests {
             Table::default(),
             expected.get_root(),
             hedge_delay,
-            sources,
+            upstreams,
             request_chunk,
         );
         assert_eq!(table.await.unwrap().get_root(), expected.get_root());

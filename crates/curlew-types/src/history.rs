@@ -97,7 +97,7 @@ impl ViewHistory {
         Some(steps.map(|step| (&step.certificate, &step.change)))
     }
 
-    /// The number of records in [`Self::get_changes_since`], in logarithmic time.
+    /// The number of records in [`Self::iter_since`], in logarithmic time.
     pub fn count_records_since(&self, height: Height) -> Option<usize> {
         let first = self.steps.get(self.find_start(height)?);
         Some(first.map_or(0, |step| {
@@ -111,14 +111,5 @@ impl ViewHistory {
             .steps
             .partition_point(|step| step.certificate.get_height() <= height);
         (self.steps.get(start).or(self.steps.back())?.base <= height).then_some(start)
-    }
-
-    /// The changes from the decided table at `height` to the newest; `None` if they are not all retained.
-    pub fn get_changes_since(&self, height: Height) -> Option<Vec<Change>> {
-        Some(
-            self.iter_since(height)?
-                .map(|(_, change)| change.clone())
-                .collect(),
-        )
     }
 }

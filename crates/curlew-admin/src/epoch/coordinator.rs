@@ -25,7 +25,9 @@ use super::signers::Signers;
 use super::table_discovery::{
     HostState, RequestsByEpoch, ReturnMonitor, discover_tables, is_reachable, probe_hosts,
 };
-use super::unreachable_nodes::{add_nodes_from_chain, assign_callers, fetch_unreachable_nodes};
+use super::unreachable_nodes::{
+    add_nodes_of_earlier_epochs, assign_callers, fetch_unreachable_nodes,
+};
 use crate::{Error, build_input_error, check_credential, read_backup};
 
 /// Time that members beyond the quorum get to check the plan.
@@ -316,7 +318,7 @@ impl Coordinator {
         let current_hosts = &self.hosts[..self.cluster.get_node_count()];
         let mut unreachable = fetch_unreachable_nodes(current_hosts, &self.cluster).await;
         if self.is_forced {
-            add_nodes_from_chain(&mut unreachable, &self.cluster);
+            add_nodes_of_earlier_epochs(&mut unreachable, &self.cluster);
         }
         let missed = NodeSet::from_iter(
             (self.cluster.get_all_nodes().iter()).filter(|node| self.is_unreachable(*node)),

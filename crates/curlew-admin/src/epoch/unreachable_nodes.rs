@@ -40,7 +40,7 @@ pub async fn fetch_unreachable_nodes(hosts: &[Host], cluster: &Cluster) -> BTree
 
 /// Adds the nodes that earlier forced changes may have missed, for a change that may lack their callers.
 /// Such a change is a tombstone collection whose file names no process of a quorum of the ended epoch.
-pub fn add_nodes_from_chain(nodes_by_epoch: &mut BTreeMap<u64, NodeSet>, cluster: &Cluster) {
+pub fn add_nodes_of_earlier_epochs(nodes_by_epoch: &mut BTreeMap<u64, NodeSet>, cluster: &Cluster) {
     for next in cluster.iter_epochs() {
         let epoch = next.get_file().minimum_request_epoch.saturating_sub(1);
         let ended = cluster.select_epoch_number(epoch);

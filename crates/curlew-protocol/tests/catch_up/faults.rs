@@ -1,4 +1,4 @@
-//! Behaviors of faulty sources.
+//! Behaviors of faulty upstreams.
 
 use curlew_protocol::catch_up::{Answer, Refusal, Reply};
 use curlew_table::Delta;

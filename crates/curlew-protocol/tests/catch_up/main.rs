@@ -173,7 +173,7 @@ fn converge_without_history_after_cold_start() {
 }
 
 #[test]
-fn rejoin_region_despite_faulty_sources() {
+fn rejoin_region_despite_faulty_upstreams() {
     let mut reported = NodeSet::default();
     for (seed, (name, fault)) in (0..20).zip(FAULTS.into_iter().cycle()) {
         println!("fault {name}, seed {seed}");
@@ -294,7 +294,7 @@ fn serve_honest_reader_while_flooders_get_only_long_run_budget() {
     for peer in flooders {
         network.nodes[usize::from(peer)].fault = Some(|_| None);
     }
-    // Node 0 is the only honest source of node 1, which joins it later.
+    // Node 0 is the only honest upstream of node 1, which joins it later.
     network.isolated = flooders.into_iter().chain([0]).collect();
     flood_node(&mut network, &flooders, 5);
     let bytes_per_second = flood_node(&mut network, &flooders, 10);
@@ -333,9 +333,9 @@ fn catch_up_while_faulty_members_spend_quota_through_regional_cache() {
                     },
                     may_relay: true,
                 });
-                // The copy drains the spare budget of a source.
-                let source = (1 + salt % 3 + salt / 3 % 4 * 4) as u16;
-                network.send_message(peer, source, request.clone(), false);
+                // The copy drains the spare budget of an upstream.
+                let upstream = (1 + salt % 3 + salt / 3 % 4 * 4) as u16;
+                network.send_message(peer, upstream, request.clone(), false);
                 network.send_message(peer, 0, request, false);
             }
             network.advance_time(SECOND / 5);

@@ -23,8 +23,8 @@ fn push_steps(history: &mut ViewHistory, steps: impl IntoIterator<Item = (u64, u
 
 fn count_changes(history: &ViewHistory, sequence: u64) -> Option<usize> {
     let change_count = history
-        .get_changes_since(create_height(sequence))
-        .map(|changes| changes.len());
+        .iter_since(create_height(sequence))
+        .map(Iterator::count);
     assert_eq!(
         history.count_records_since(create_height(sequence)),
         change_count.map(|count| 2 * count)

@@ -33,7 +33,7 @@ impl Deployment {
     }
 
     /// Gives host 0 a new `api_address`, in the plan and at its next start.
-    fn move_survivor(&self) {
+    fn change_api_address(&self) {
         let [old, new] = [0, 7].map(|host| self.get_addresses(host)[1].clone());
         for name in ["node-0.toml", "specification.toml"] {
             self.edit_file(name, &old, &new);
@@ -121,19 +121,19 @@ impl Deployment {
 }
 
 #[test]
-fn prefer_newer_survivor_to_backup() {
+fn prefer_newer_node_to_backup() {
     let mut deployment = Deployment::start_with_backup();
     deployment.add_route("192.0.2.2", "--config noc.toml");
     deployment.wait_for_route(0, "192.0.2.2");
     deployment.plan_recovery();
-    deployment.move_survivor();
+    deployment.change_api_address();
     deployment.restart_nodes(0..1);
     deployment.force_change("--backup backup");
     deployment.expect_route("192.0.2.2");
 }
 
 #[test]
-fn keep_vote_of_restarted_survivor_below_client_height() {
+fn keep_vote_of_restarted_node_below_client_height() {
     let mut deployment = Deployment::start_with_backup();
     deployment.kill_process(0);
     deployment.add_route("192.0.2.3", "--config noc.toml");
@@ -142,7 +142,7 @@ fn keep_vote_of_restarted_survivor_below_client_height() {
     deployment.append_vote("192.0.2.2", "noc.toml");
     deployment.start_node(0);
     deployment.wait_for_route(0, "192.0.2.1");
-    // The first run collects the vote. The survivor has lost its disk before the second.
+    // The first run collects the vote. The reachable node has lost its disk before the second.
     let change = deployment.install_interrupting_signer() + " --force";
     deployment.expect_error(1, &change, "--signer");
     deployment.replace_disk(0);
@@ -151,20 +151,20 @@ fn keep_vote_of_restarted_survivor_below_client_height() {
 }
 
 #[test]
-fn keep_table_of_survivor_that_returns_after_survey() {
+fn keep_table_of_node_that_returns_after_table_discovery() {
     let mut deployment = Deployment::start_with_backup();
     deployment.add_route("192.0.2.2", "--config noc.toml");
     deployment.wait_for_route(0, "192.0.2.2");
     deployment.kill_process(0);
     deployment.plan_recovery();
-    deployment.move_survivor();
+    deployment.change_api_address();
     let change = deployment.install_interrupting_signer() + " --force --backup backup";
     deployment.edit_file("signer.sh", "sign -", "sign - --force");
-    // The plan is signed after the survey.
-    let wait = "touch surveyed\nwhile [ -e interrupt ]; do sleep 0.05; done\ncat >";
+    // The plan is signed after the table discovery.
+    let wait = "touch discovered\nwhile [ -e interrupt ]; do sleep 0.05; done\ncat >";
     deployment.edit_file("signer.sh", "cat >", wait);
     deployment.start_process(21, &format!("{change} --timeout-s 600 --json"));
-    wait_until(|| deployment.get_path("surveyed").exists());
+    wait_until(|| deployment.get_path("discovered").exists());
     deployment.start_node(0);
     deployment.wait_for_route(0, "192.0.2.2");
     std::fs::remove_file(deployment.get_path("interrupt")).unwrap();
@@ -205,7 +205,7 @@ fn refuse_signed_forced_file_that_lacks_saved_updates() {
 }
 
 #[test]
-fn recover_from_survivor_that_missed_tombstone_collection() {
+fn recover_from_node_that_missed_tombstone_collection() {
     let mut deployment = Deployment::start_with_backup();
     deployment.kill_process(0);
     deployment.assemble_plan_with("--collect-tombstones");
@@ -222,7 +222,7 @@ fn recover_from_survivor_that_missed_tombstone_collection() {
     wait_until(|| !deployment.get_path("data-0/previous-view").exists());
 }
 
-/// Host 0 is down, has missed `skipped_epochs` and the epoch of `plan.toml`, and is the only survivor.
+/// Host 0 is down, has missed `skipped_epochs` and the epoch of `plan.toml`, and is the only one with a disk.
 fn check_refusal_of_tls_mismatch(
     mut deployment: Deployment,
     skipped_epochs: &[u64],
@@ -279,13 +279,13 @@ fn add_authority_without_host_0() -> Deployment {
 }
 
 #[test]
-fn refuse_recovery_without_survivor_that_missed_new_authority() {
+fn refuse_recovery_without_node_that_missed_new_authority() {
     let deployment = add_authority_without_host_0();
     check_refusal_of_tls_mismatch(deployment, &[], "credential_file is rejected");
 }
 
 #[test]
-fn refuse_recovery_without_survivor_that_missed_authority_replacement() {
+fn refuse_recovery_without_node_that_missed_authority_replacement() {
     let deployment = add_authority_without_host_0();
     deployment.edit_file("specification.toml", "'authority.key.pub', ", "");
     deployment.change_epoch();
@@ -293,7 +293,7 @@ fn refuse_recovery_without_survivor_that_missed_authority_replacement() {
 }
 
 #[test]
-fn refuse_recovery_without_survivor_that_missed_own_key_rotation() {
+fn refuse_recovery_without_node_that_missed_own_key_rotation() {
     let mut deployment = Deployment::start_with_backup();
     deployment.run_json("admin generate-key node node-0.key.next");
     deployment.edit_file("specification.toml", "node-0.key", "node-0.key.next");
@@ -307,7 +307,7 @@ fn refuse_recovery_without_survivor_that_missed_own_key_rotation() {
 }
 
 #[test]
-fn keep_authorized_votes_of_survivor_that_missed_epoch() {
+fn keep_authorized_votes_of_node_that_missed_epoch() {
     let mut deployment = Deployment::start_with_backup();
     deployment.kill_process(0);
     deployment.append_vote("192.0.2.2", "noc.toml");

@@ -59,7 +59,7 @@ fn restore_backup_as_lost_disk() {
 }
 
 #[test]
-fn force_recovery_from_survivor_and_from_backup() {
+fn force_recovery_from_reachable_node_and_from_backup() {
     let mut deployment = Deployment::start();
     deployment.add_route("192.0.2.1", "--config noc.toml");
     deployment.wait_for_route(0, "192.0.2.1");

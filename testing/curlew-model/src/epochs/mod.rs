@@ -19,9 +19,9 @@ use super::protocol::SEAL_COMPLETENESS;
 pub const EPOCH_ORDER: &str = "no later view loses an update or restores a withdrawn route";
 /// Progress, checked in each state: the Byzantine member may fall silent at any time.
 pub const EPOCH_PROGRESS: &str = "the honest members can start a signed epoch without help";
-/// Safety of a forced recovery from any set of survivors.
+/// Safety of a forced recovery from any set of reachable nodes.
 pub const FORCED_RECOVERY: &str =
-    "a forced recovery keeps every view that a survivor signed or holds";
+    "a forced recovery keeps every view that a reachable node signed or holds";
 
 pub struct EpochChange(pub Config);
 

@@ -32,8 +32,8 @@ pub fn is_seal_complete(config: &Config, state: &State) -> bool {
     })
 }
 
-/// The decided view and the accepted entry that a survivor delivers.
-fn survey_node(config: &Config, node: &Node) -> Option<(View, Entry)> {
+/// The decided view and the accepted entry that a reachable node delivers.
+fn get_recovery_reply(config: &Config, node: &Node) -> Option<(View, Entry)> {
     let disk = &node.disk;
     if disk.is_incomplete {
         disk.previous
@@ -44,13 +44,15 @@ fn survey_node(config: &Config, node: &Node) -> Option<(View, Entry)> {
     }
 }
 
-/// Whether each set of survivors keeps their decided views, and the certified views that they signed.
+/// Whether each set of reachable nodes keeps their decided views, and the certified views that they signed.
 pub fn is_forced_recovery_complete(config: &Config, state: &State) -> bool {
     iter_node_sets(state).all(|nodes| {
-        let surveys = nodes.clone().filter_map(|node| survey_node(config, node));
-        let decided = surveys.clone().map(|(view, _)| view);
+        let replies = nodes
+            .clone()
+            .filter_map(|node| get_recovery_reply(config, node));
+        let decided = replies.clone().map(|(view, _)| view);
         let table = decided.clone().max().map(|newest| {
-            let joined = surveys.filter(|(view, _)| {
+            let joined = replies.filter(|(view, _)| {
                 config.check_rule(Rule::VotesOfSameEpoch, view.file == newest.file)
             });
             let entry = joined.fold(newest.entry, |entry, (_, accepted)| entry.max(accepted));

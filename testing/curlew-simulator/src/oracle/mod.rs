@@ -411,13 +411,13 @@ impl Oracle {
                     .iter()
                     .try_for_each(|request| self.check_authorization(request))?;
                 let run = &mut self.nodes[index].run;
-                let floor = run.signed_height.max(run.get_decided_height());
+                let minimum_height = run.signed_height.max(run.get_decided_height());
                 ensure!(
-                    *height > floor,
-                    "vote order: height is {height}, expected above {floor}"
+                    *height > minimum_height,
+                    "vote order: height is {height}, expected above {minimum_height}"
                 );
                 ensure!(
-                    floor >= self.starting_height,
+                    minimum_height >= self.starting_height,
                     "epoch: the vote at height {height} precedes the starting table"
                 );
                 run.signed_height = *height;

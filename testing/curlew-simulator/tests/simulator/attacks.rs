@@ -456,7 +456,7 @@ fn neither_verify_nor_keep_decided_requests_that_proposer_pads_batches_with() ->
 }
 
 #[test]
-fn commit_in_time_when_quorum_needs_starved_nodes_whose_catch_up_sources_stall() -> Result<()> {
+fn commit_in_time_when_quorum_needs_starved_nodes_whose_catch_up_upstreams_stall() -> Result<()> {
     for seed in 0..8 {
         let (mut simulator, proposer) = start_cluster(Config::new(16, seed))?;
         let next_term = find_failover_term(&simulator);

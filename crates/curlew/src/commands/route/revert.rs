@@ -112,9 +112,7 @@ async fn list_origins(
         rewrite.list_undecided_origins(|entry| selection.matches_undecided(entry))?;
     for origin_id in archive.list_changed_origins(selection.since, view)? {
         if (origin_id == DEFAULT_ORIGIN_ID || cluster.get_origin(origin_id).is_some())
-            && !archive
-                .plan_origin_revert(selection, view, origin_id)?
-                .is_empty()
+            && !archive.plan_revert(selection, view, origin_id)?.is_empty()
         {
             origin_ids.insert(origin_id);
         }
@@ -132,7 +130,7 @@ async fn revert_origin(
         open_archive(arguments, &rewrite).await?,
         rewrite.get_table(),
     );
-    let plan = archive.plan_origin_revert(selection, rewrite.get_view(), before.get_origin_id())?;
+    let plan = archive.plan_revert(selection, rewrite.get_view(), before.get_origin_id())?;
     for gap in &plan.gaps {
         output::print_notice(format!(
             "warning: the archive has a {gap}: a route that was both written and replaced in it is not restored"

@@ -2,7 +2,7 @@
 
 ## Problem
 
-I listed the promises from the brief, the README and docs/, and held tests/audit against that list. Its core was sound: it verifies raw
+I listed the promises from the requirements, the README and docs/, and held tests/audit against that list. Its core was sound: it verifies raw
 answers offline and orders whole tables by height. It could not see these:
 
 | Gap | What would have passed |

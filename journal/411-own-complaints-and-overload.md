@@ -11,7 +11,7 @@ operator could take all capacity. Figures are single runs at Peak with 16 nodes,
 | When an ingress complains | At the announcement's timeout, 3.6 Δ at 16 nodes. One lost packet exceeds that. | 5 Δ. `loss-silent` had no term change. |
 | A request that another node has announced | Skip it. A faulty node can announce it to just those nodes. | Announce it anyway. Slots bound the cost, and clients now make few copies. |
 | Late requests that the chain holds | Announce only the newest. A reviewer showed that private proposals then cost two rounds, 22 to 27 Δ. | Announce all after a grace of 3 Δ. That also deleted the distrust timer. |
-| A successor that proposes nothing | The inherited delay: 1,700 ms alone, and 2,098 ms with f - 1 helpers in the simulator | An idle node complains after 5 Δ: 1,814 ms in the simulator |
+| A successor that proposes nothing | The inherited delay: 1,700 ms alone, and 2,098 ms with f - 1 accomplices in the simulator | An idle node complains after 5 Δ: 1,814 ms in the simulator |
 
 The idle rule first covered only inherited requests. At 120 nodes the second of three faulty successors proposed those, and then had 2 s. It now covers all.
 

@@ -1,6 +1,6 @@
 # A stream's batches compete for the last entry
 
-**Found by** the lead (a model): `fail_only_lines_that_do_not_fit_in_table` failed in 1 of 9 runs under load. Line 6 took the entry that line 2 was expected to get.
+**Found by** a test: `fail_only_lines_that_do_not_fit_in_table` failed in 1 of 9 runs under load. Line 6 took the entry that line 2 was expected to get.
 
 **Cause.** The test assumed that its six lines share a batch. With line 6 sent 20 ms later, 3 of 3 runs gave that result: its batch commits while the refused one is bisected.
 Each result is true, and no promise orders different prefixes.

@@ -28,7 +28,7 @@ A reader of the journal and the tests (a model) listed these. Other models worke
 | F43, S52 | No test cuts the power during a direct write. The audit has no power loss, clock faults or large tables. | Not built. A power loss needs a virtual machine. |
 | F44 | The model has a complete fence only with 4 nodes, and the simulator runs one epoch at a time. | Not built. Entry 692 added recoveries to the model. |
 | F45, S59, the rest | No Miri or sanitizer. No test of the starting table's build lock. The sweep of maximum integers and a benchmark are ignored. | Not built. The sweep passed its 14,864 inputs in one run, but takes 5 minutes of processor time. |
-| S50 | The brief's full scale was measured only on earlier code. | It needs many machines. |
+| S50 | The full scale was measured only on earlier code. | It needs many machines. |
 | S51 | Without network namespaces, `scripts/test` skips the kernel tests. | It warns, and reports them as ignored. |
 | S53 | `overload` permits failed updates. | Its load exceeds the capacity, where the promise does not apply. |
 | S56 | Two attacks have small margins. | Both are asserted at the promise's own limit. |

@@ -1,6 +1,6 @@
 # A chunk transfer after a restart of all nodes (part of K55)
 
-**Found by** the lead (a model), in `matrix kill-all --rate 4000`: windows of 2,294, 2,753 and 2,732 ms at a fifth of the peak load, with 18, 2 and 13% steal.
+**Found** in `matrix kill-all --rate 4000`: windows of 2,294, 2,753 and 2,732 ms at a fifth of the peak load, with 18, 2 and 13% steal.
 
 **Cause.** The nodes had stopped at heights 801 to 809. A restart emptied each node's retained changes, so every delta query got `NotRetained`, and 12 nodes
 fetched a few heights by chunk transfer. That took 1.3 to 2.1 s with 300,000 prefixes, and the cold start waits for it. The simulator's small tables had hidden it.

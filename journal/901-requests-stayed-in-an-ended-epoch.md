@@ -1,6 +1,6 @@
 # Requests stayed on the streams of an ended epoch
 
-**Found by** the lead (a model), who traced 26 of the 1,000 clients through `matrix epoch` (entry 693). Thirteen kept the old epoch's driver for 2 to 3 s after they knew the new epoch.
+**Found by** a trace of 26 of the 1,000 clients through `matrix epoch` (entry 693). Thirteen kept the old epoch's driver for 2 to 3 s after they knew the new epoch.
 
 **Cause.** That driver ended only once all its streams had failed, and it reconnected one every 300 ms, also to replaced nodes. So two drivers failed over at once. The old one
 searched all 16 nodes, and then handed over requests whose deadlines had nearly passed. Each also slept 100 ms first, behind newer requests.

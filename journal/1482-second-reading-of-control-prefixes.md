@@ -14,7 +14,7 @@ A model-made comparison of the tests of [1301](1301-control-prefixes.md) with th
 | A displaced default route | Works, unless `--node-route` names a route that the router can lose | `keep_own_default_route_after_loss_of_route_to_node` |
 | An export that flaps every second | The gateway no longer reads the kernel's routes. The test lacks the unused kernel table. | `keep_remaining_route_to_node_beside_discard_unresolved_and_host_routes` |
 | Fragments outrank an equal route of the router for 1 s | Such a route is withheld. The test has no epoch change. | `announce_whole_route_only_if_router_has_more_specific_one` |
-| A link flap, after which only an export leads to the nodes | **Neither works nor is refused.** An export is never that path: the gateway warns that it withholds it. | `keep_path_to_node_and_exports_through_link_flap` has a working default route |
+| A link flap, after which only an export leads to the nodes | **Neither works nor is refused.** An export is never that path: the gateway warns that it withholds it. It works since [1621](1621-a-gateways-fallback-path.md). | `keep_path_to_node_and_exports_through_link_flap` has a working default route |
 
 ## Lost cases
 

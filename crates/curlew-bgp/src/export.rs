@@ -7,16 +7,17 @@ use std::time::Duration;
 
 use anyhow::Result;
 use curlew_client::control_prefixes::RouteOverrides;
-use curlew_table::{DEFAULT_ORIGIN_ID, Prefix, Route};
+use curlew_table::{DEFAULT_ORIGIN_ID, Prefix, Route, iter_covering_prefixes};
 use curlew_types::SelectedTable;
 use netgauze_bgp_pkt::BgpMessage;
 use tokio::sync::{Notify, mpsc};
 use tokio::task::spawn_blocking;
-use tokio::time::{MissedTickBehavior, interval};
+use tokio::time::{Instant, MissedTickBehavior, interval};
 
 use crate::attributes::{get_family, is_unicast_prefix};
 use crate::claims::Claims;
 use crate::encode::{MAX_UPDATE_PREFIX_COUNT, Path, encode_end_of_rib, encode_update, select_path};
+use crate::fallback_paths::{FallbackPaths, Reachability};
 use crate::handshake::Parameters;
 use crate::protection::{
     HostAddress, Protection, find_source_address, is_local, list_host_addresses,
@@ -35,10 +36,11 @@ pub struct Exporter {
     overrides: RouteOverrides<Prefix>,
     /// The exportable routes of which nothing is announced.
     withheld_prefixes: BTreeSet<Prefix>,
+    fallback_paths: FallbackPaths,
     sent_paths: BTreeMap<Prefix, Path>,
     /// Empty unless the router is on this host.
     router_addresses: BTreeSet<IpAddr>,
-    /// The prefixes with a next hop that has entered or left `router_addresses`.
+    /// The prefixes with a next hop that has entered or left `router_addresses`, and the changed fallback paths.
     changed_prefixes: Vec<Prefix>,
 }
 
@@ -50,6 +52,7 @@ impl Exporter {
             protection: Protection::default(),
             overrides: RouteOverrides::new(),
             withheld_prefixes: BTreeSet::new(),
+            fallback_paths: FallbackPaths::default(),
             sent_paths: BTreeMap::new(),
             router_addresses: BTreeSet::new(),
             changed_prefixes: Vec::new(),
@@ -73,6 +76,27 @@ impl Exporter {
                 .extend(routes.map(|(prefix, _)| prefix));
         }
         self.router_addresses = addresses;
+    }
+
+    /// The next call of [`Self::build_updates`] announces the result.
+    pub fn update_fallback_paths(&mut self, reachability: &Reachability, claims: &Claims) {
+        let list_paths = |node: IpAddr| {
+            let is_remote = self.protection.control_prefixes.contains(node.into());
+            let paths = (iter_covering_prefixes(node).filter(|_| is_remote)).filter_map(|prefix| {
+                let route = find_exported_route(&self.table, claims, &prefix)?;
+                select_path(&node.into(), &route, &self.parameters)
+            });
+            paths
+                .filter(|path| !path.is_discard && !self.router_addresses.contains(&path.next_hop))
+                .collect()
+        };
+        let nodes = self.fallback_paths.update_paths(reachability, list_paths);
+        let new_path =
+            (nodes.iter()).find_map(|node| Some((node, self.fallback_paths.get_path(*node)?)));
+        if let Some((node, path)) = new_path {
+            tracing::warn!(%node, next_hop = %path.next_hop, "the router's own route does not reach a node; trying a certified path");
+        }
+        (self.changed_prefixes).extend(nodes.into_iter().map(Prefix::from));
     }
 
     /// Returns the messages that bring the peer to `table`, announcements before withdrawals.
@@ -134,8 +158,11 @@ impl Exporter {
             let mut path = (route.as_ref())
                 .and_then(|route| select_path(&prefix, route, &self.parameters))
                 .filter(|path| path.is_discard || !self.router_addresses.contains(&path.next_hop));
+            let fallback_path = (self.fallback_paths.get_path(prefix.get_address()))
+                .filter(|_| prefix == prefix.get_address().into());
+            path = fallback_path.or(path);
             if let Some(path) = &mut path {
-                path.is_fragment = split_prefix.is_some();
+                path.is_fragment = split_prefix.is_some() || fallback_path.is_some();
             }
             if route.is_some() && path.is_none() {
                 skipped_prefixes.push(prefix);
@@ -193,6 +220,7 @@ pub async fn export_routes(
     let mut lookup_timer = interval(HOST_LOOKUP_INTERVAL);
     lookup_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let (mut is_refresh, mut looked_up_nodes) = (false, None);
+    let mut last_view_at = Instant::now();
     loop {
         let mut messages = Vec::new();
         if parameters.config.export {
@@ -210,8 +238,10 @@ pub async fn export_routes(
                         find_source_address,
                     )
                 });
+                let reachability = state.get_reachability(last_view_at.elapsed());
                 // A view that is older than the claims could hold a route whose claim has ended.
                 let claims = &mut *state.claims.lock();
+                exporter.update_fallback_paths(&reachability, claims);
                 let table = state.select_routes();
                 let messages = exporter.build_updates(table, claims, protection, is_refresh);
                 let metrics = &state.monitor.metrics;
@@ -231,7 +261,7 @@ pub async fn export_routes(
         }
         is_refresh = false;
         tokio::select! {
-            result = views.changed() => result?,
+            result = views.changed() => last_view_at = result.map(|()| Instant::now())?,
             _ = lookup_timer.tick() => looked_up_nodes = None,
             () = refresh_request.notified() => is_refresh = true,
         }

@@ -86,6 +86,7 @@ pub async fn run_gateway(
     let route_count = follower.get_view().get_table().get_route_count();
     tracing::info!(route_count, "read the certified table");
     let (view_sender, views) = watch::channel(follower.get_view().clone());
+    let follower_status = follower.watch_status();
     tasks.spawn(follower.follow_views(view_sender));
     let grace_ends_at = Instant::now() + config.grace_period;
     let claimed_rib = Arc::new(Rib::new(claims.iter_announced_prefixes(), grace_ends_at));
@@ -99,6 +100,7 @@ pub async fn run_gateway(
         claims: Arc::new(Mutex::new(claims)),
         views,
         upstream_addresses,
+        follower_status,
         monitor,
     };
     if let Some((key, log)) = import {

@@ -8,6 +8,7 @@ mod decode;
 mod directories;
 mod encode;
 mod export;
+mod fallback_paths;
 mod gateway;
 mod handshake;
 mod import;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use curlew_client::follower::FollowerStatus;
 use curlew_client::{Client, ViewWatch};
 use curlew_server::build_initial_adoption;
 use curlew_storage::view_store::ViewStore;
@@ -83,6 +84,10 @@ impl ViewFollower {
 
     pub fn get_view(&self) -> &View {
         self.view_watch.get_view()
+    }
+
+    pub fn watch_status(&self) -> watch::Receiver<FollowerStatus> {
+        self.view_watch.watch_status()
     }
 
     pub async fn follow_views(mut self, sender: watch::Sender<View>) -> Result<Infallible> {

@@ -4,8 +4,26 @@
 //! gateways apply one rule: no certified route outranks the host's own route to a control prefix.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use curlew_table::Prefix;
+
+/// Each time that this has passed without a view, the upstreams try other paths. It exceeds the
+/// follower's longest backoff.
+pub const ROTATION_INTERVAL: Duration = Duration::from_secs(30);
+/// Time for which an upstream that does not answer leaves the host's own route, since a gateway may
+/// answer and yet forward nothing. It exceeds the follower's longest backoff plus one search.
+const PROBE_DURATION: Duration = Duration::from_secs(10);
+
+/// Returns the number of rotations in `time_without_view`, and whether the last one's path probe is due.
+pub fn compute_rotation(time_without_view: Duration) -> (u64, bool) {
+    let (elapsed_s, interval_s) = (time_without_view.as_secs(), ROTATION_INTERVAL.as_secs());
+    let rotation = elapsed_s / interval_s;
+    (
+        rotation,
+        rotation > 0 && elapsed_s % interval_s < PROBE_DURATION.as_secs(),
+    )
+}
 
 /// Sorted, and none contains another.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

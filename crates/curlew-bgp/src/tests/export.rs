@@ -1,3 +1,6 @@
+use std::net::IpAddr;
+use std::time::Duration;
+
 use bytes::BytesMut;
 use curlew_client::{RouteChange, VersionTag};
 use curlew_table::{Record, Route, Table};
@@ -17,6 +20,7 @@ use crate::codec::MessageCodec;
 use crate::decode::FilterReason;
 use crate::encode::{MAX_UPDATE_PREFIX_COUNT, encode_update, select_path};
 use crate::export::Exporter;
+use crate::fallback_paths::Reachability;
 use crate::handshake::Parameters;
 use crate::protection::Protection;
 
@@ -208,4 +212,42 @@ fn export_discard_routes_and_next_hop_of_highest_weight() {
     );
     routes[0].1 = Some(build_route("10.0.0.2"));
     assert_eq!(receive_changes(messages), routes);
+}
+
+#[test]
+fn try_each_covering_route_to_unreachable_node_and_keep_only_subscribed_path() {
+    let [node, other_node] = [1, 2].map(|byte| IpAddr::from([198, 51, 100, byte]));
+    let parameters = build_parameters(65000);
+    let protection = Protection::new(&[node, other_node].into(), &parameters, &[], |_| None);
+    let (mut exporter, mut claims) = (Exporter::new(parameters), Claims::default());
+    let mut routes = build_changes(&[("198.0.0.0/8", "10.0.0.8"), ("198.51.0.0/16", "10.0.0.16")]);
+    routes.push((parse_prefix("198.51.100.0/24"), Some(Route::new_discard(0))));
+    let table = build_table(1, &routes);
+    let messages = exporter.build_updates(table.clone(), &mut claims, Some(protection), false);
+    assert!(messages.is_empty());
+    // An expected `Some(None)` is the withdrawal of the node's host route.
+    for (elapsed_s, subscribed_node, expected) in [
+        (29, None, None),
+        (30, None, Some(Some("10.0.0.16"))),
+        (39, None, None),
+        (40, None, Some(None)),
+        (60, None, Some(Some("10.0.0.8"))),
+        (0, Some(node), None),
+        (1, None, None),
+        (45, Some(node), None),
+        (0, Some(other_node), Some(None)),
+    ] {
+        let reachability = Reachability {
+            subscribed_node,
+            unreachable_nodes: [node].into(),
+            time_without_view: Duration::from_secs(elapsed_s),
+        };
+        exporter.update_fallback_paths(&reachability, &claims);
+        let messages = exporter.build_updates(table.clone(), &mut claims, None, false);
+        assert_eq!(
+            receive_changes_ignoring(messages, &[NO_EXPORT, NO_ADVERTISE].map(Community::new)),
+            Vec::from_iter(expected.map(|next_hop| (node.into(), next_hop.map(build_route)))),
+            "elapsed_s is {elapsed_s}"
+        );
+    }
 }

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use curlew_client::control_prefixes::compute_rotation;
 use curlew_client::follower::{FollowerStatus, UpstreamAddresses};
 use curlew_table::iter_covering_prefixes;
 use curlew_types::SelectedTable;
@@ -16,13 +17,6 @@ use curlew_types::frame::FileFormat;
 use crate::relay::netlink::route::{Action, ForwardingPath};
 use crate::relay::resolver::Resolver;
 use crate::relay::state_file::{StateFile, StoredValue};
-
-/// Each time that this has passed without a view, the upstreams try other paths. It exceeds the
-/// follower's longest backoff.
-pub(super) const ROTATION_INTERVAL: Duration = Duration::from_secs(30);
-/// Time for which an upstream that does not answer leaves a route of the host that looks healthy, since a
-/// gateway may answer and yet forward nothing. It exceeds the follower's longest backoff plus one search.
-const PROBE_DURATION: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy)]
 struct Fallback {
@@ -117,12 +111,7 @@ impl FallbackPaths {
         inputs: &FallbackInputs,
     ) -> Option<Fallback> {
         let (resolver, has_host_route) = (inputs.resolver, inputs.has_host_route(address));
-        let (elapsed_s, interval_s) = (
-            inputs.time_without_view.as_secs(),
-            ROTATION_INTERVAL.as_secs(),
-        );
-        let rotation = elapsed_s / interval_s;
-        let is_probe_due = rotation > 0 && elapsed_s % interval_s < PROBE_DURATION.as_secs();
+        let (rotation, is_probe_due) = compute_rotation(inputs.time_without_view);
         let is_needed = !has_host_route || is_probe_due && is_unreachable;
         let find_stored = || {
             let gateway = *self

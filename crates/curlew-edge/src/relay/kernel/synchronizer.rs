@@ -8,6 +8,7 @@ use std::ops::{Bound, RangeBounds};
 use std::sync::Arc;
 use std::time::Duration;
 
+use curlew_client::control_prefixes::ROTATION_INTERVAL;
 use curlew_client::follower::UpstreamAddresses;
 use curlew_table::Prefix;
 use curlew_types::{CandidateSet, Change, Height, SelectedTable, View};
@@ -20,7 +21,7 @@ use super::KernelConfig;
 use super::backlog::{Backlog, ViewToken};
 use super::changes::list_writes;
 use super::control_routes::ControlRoutes;
-use super::fallback_paths::{FallbackInputs, FallbackPaths, ROTATION_INTERVAL};
+use super::fallback_paths::{FallbackInputs, FallbackPaths};
 use super::groups::Groups;
 use super::lists::Lists;
 use super::mirror::{KernelMirror, ListReference, RouteAction};

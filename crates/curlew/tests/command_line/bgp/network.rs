@@ -119,6 +119,17 @@ impl LoggedProcess {
         String::from_utf8_lossy(&output.unwrap().stdout).into()
     }
 
+    /// Starts the program of `command` in the namespace of this process.
+    pub fn start_in_namespace(&self, command: &Command, log_path: PathBuf) -> Self {
+        let mut wrapper = Command::new("nsenter");
+        wrapper
+            .args(["--net", "--target", &self.process.0.id().to_string()])
+            .arg(command.get_program())
+            .args(command.get_args())
+            .current_dir(self.log_path.parent().unwrap());
+        Self::start(&mut wrapper, log_path)
+    }
+
     pub fn send_signal(&self, signal: Signal) {
         kill(Pid::from_raw(self.process.0.id() as i32), signal).unwrap();
     }

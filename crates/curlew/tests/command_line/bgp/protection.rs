@@ -1,6 +1,8 @@
 //! Exported routes that cover a node.
 
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::process::Command;
+use std::{io, thread};
 
 use super::network::{Bird, Gateway, LoggedProcess, build_routes, start_network};
 use crate::namespace::{enter_namespace, enter_namespace_or_panic, run_ip, try_ip};
@@ -245,6 +247,82 @@ fn keep_path_to_node_and_exports_through_link_flap() {
     });
     assert_eq!(run_ip("route get 198.51.100.1")[0]["gateway"], "10.0.0.8");
     assert_eq!(gateway.get_metric("withheld_routes"), Some(0));
+}
+
+/// Forwards the TCP connections at `listen_address` to `target` until the process ends.
+fn start_proxy(listen_address: SocketAddr, target: SocketAddr) {
+    let listener = TcpListener::bind(listen_address).unwrap();
+    thread::spawn(move || {
+        for client in listener.incoming().flatten() {
+            let Ok(server) = TcpStream::connect(target) else {
+                continue;
+            };
+            for pair in [[&client, &server], [&server, &client]] {
+                let [mut reader, mut writer] = pair.map(|stream| stream.try_clone().unwrap());
+                thread::spawn(move || {
+                    io::copy(&mut reader, &mut writer).ok();
+                    writer.shutdown(Shutdown::Both).ok();
+                });
+            }
+        }
+    });
+}
+
+#[test]
+#[cfg_attr(feature = "ignore-kernel-tests", ignore)]
+fn reach_nodes_by_certified_path_after_link_flap_deletes_own_route() {
+    if !enter_namespace() {
+        return;
+    }
+    let cluster = start_network();
+    // The router and its gateway share another host, which reaches 198.51.100.1 only through this one.
+    run_ip("address add 198.51.100.1/32 dev lo");
+    let mut config = cluster.create_client("gateway");
+    for address in config.node_addresses.as_mut().unwrap() {
+        let target = *address;
+        address.set_ip([198, 51, 100, 1].into());
+        start_proxy(*address, target);
+    }
+    cluster.write_file("gateway.toml", toml::to_string(&config).unwrap());
+    let protocols = "protocol kernel { scan time 1; ipv4 { export where source != RTS_DEVICE; }; }
+        protocol bgp {
+          local 10.0.0.1 as 65000; neighbor 10.0.0.2 as 65000; multihop; passive;
+          ipv4 { import all; export none; };
+        }";
+    let router = Bird::start(&cluster, 1, protocols).host;
+    router.run_in_namespace(
+        "ip address add 10.0.0.2/32 dev lo; ip route add 198.51.100.0/24 via 10.0.0.100",
+    );
+    cluster.retry_json("route add 198.51.0.0/16 --next-hop 10.0.0.100");
+    let command = cluster.build_command(
+        "bgp --router-id 10.0.1.1 --local-as 65000 --peer 10.0.0.1 --peer-as 65000 --export \
+         --config gateway.toml --source-address 10.0.0.2 --control-prefix 10.0.0.100/32 --node-route 0.0.0.0/0",
+    );
+    let _gateway = router.start_in_namespace(&command, cluster.get_path("gateway.log"));
+    let wait_for_route = |prefix: &str, expected: &str| {
+        wait_until(&format!("{prefix} has {expected}"), || {
+            let route = router.run_in_namespace(&format!("ip route show {prefix}"));
+            route.contains(expected).then_some(())
+        })
+    };
+    wait_for_route("198.51.128.0/17", "via 10.0.0.100");
+
+    // No host has the address of the default route's gateway.
+    router.run_in_namespace(
+        "ip link set v0 down; ip link set v0 up; ip route add default via 10.0.0.8",
+    );
+    let route = router.run_in_namespace("ip route get 198.51.100.1");
+    assert!(route.contains("via 10.0.0.8"), "{route}");
+    cluster.retry_json("route add 203.0.113.0/24 --next-hop 10.0.0.7");
+    wait_for_route("203.0.113.0/24", "via 10.0.0.7");
+
+    // A wrong route does not take that path away, so its correction arrives.
+    cluster.retry_json("route add 198.51.0.0/16 --discard");
+    cluster.retry_json("route add 203.0.113.0/24 --next-hop 10.0.0.9");
+    wait_for_route("203.0.113.0/24", "via 10.0.0.9");
+    cluster.retry_json("route add 198.51.0.0/16 --next-hop 10.0.0.6");
+    wait_for_route("198.51.128.0/17", "via 10.0.0.6");
+    wait_for_route("198.51.100.1/32", "via 10.0.0.100");
 }
 
 #[test]

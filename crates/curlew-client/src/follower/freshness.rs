@@ -2,7 +2,7 @@
 //!
 //! A slow system clock would make every view look new. So a follower also derives the cluster's time
 //! from the timestamps that it has received and from its monotonic clock, and uses the later time.
-//! An upstream that is cut off sends no new timestamp, so until views arrive, its clock counts too.
+//! An upstream that is cut off sends no new timestamp, so until views arrive, the upstreams' clocks count too.
 
 use std::sync::OnceLock;
 use std::time::{Duration, Instant};
@@ -117,7 +117,7 @@ impl Freshness {
         let state = self.state.lock();
         let derived_us = state.cluster_time_us + state.observed_at.elapsed().as_micros() as u64;
         let mut now_us = derived_us.max((self.read_clock)());
-        // Nothing is ready before the second view, so an upstream that lies can only overstate the age.
+        // Nothing is ready before the second view, so upstreams that lie can only overstate the age.
         if !state.has_received_view || state.is_age_unknown {
             now_us = now_us.max(self.estimate_upstream_time_us().unwrap_or(0));
         }

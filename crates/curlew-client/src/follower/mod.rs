@@ -137,7 +137,8 @@ pub struct FollowerStatus {
     /// The height of the first view of the last subscription that has delivered one. Its upstream may
     /// have held that view for any time, and has received each higher one since.
     pub initial_height: Height,
-    /// The Unix time in microseconds that an upstream last claimed, and when that answer arrived.
+    /// The median of the clocks of the upstreams that have answered, as Unix time in
+    /// microseconds, and when it was computed.
     pub upstream_time: Option<(u64, Instant)>,
     /// The upstreams that gave no answer when they were last asked.
     pub unreachable_upstreams: HashSet<Upstream>,

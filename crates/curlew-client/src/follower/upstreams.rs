@@ -34,6 +34,9 @@ const INVALID_DATA_PENALTY: Duration = Duration::from_secs(600);
 /// upstream cannot attract and stall its followers again and again.
 const HOLD_DOWN: Backoff = Backoff::new(Duration::from_secs(120), Duration::from_secs(7200));
 
+/// A search goes on while the upstreams' clocks add more than this to the age of a candidate's view.
+const MAX_CLOCK_LEAD_US: u64 = 1_000_000;
+
 /// A server of views.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Upstream {
@@ -56,7 +59,13 @@ pub(super) struct Candidate {
     pub upstream: Upstream,
     pub channel: Channel,
     pub height: Height,
-    age: Duration,
+    timestamp_us: u64,
+}
+
+impl Candidate {
+    fn get_age(&self) -> Duration {
+        Duration::from_micros(get_unix_time_us().saturating_sub(self.timestamp_us))
+    }
 }
 
 pub(super) struct Upstreams {
@@ -66,6 +75,8 @@ pub(super) struct Upstreams {
     penalties: Mutex<HashMap<Upstream, Instant>>,
     /// The end of the hold-down of each upstream that fell behind, and the length of its next one.
     hold_downs: Mutex<HashMap<Upstream, (Instant, Backoff)>>,
+    /// The Unix time in microseconds that each upstream last claimed, and when that answer arrived.
+    clocks: Mutex<HashMap<Upstream, (u64, Instant)>>,
     /// Seeds the order in which this follower prefers the upstreams of a tier.
     pub rank_hasher: RandomState,
 }
@@ -82,6 +93,7 @@ impl Upstreams {
             status: status.clone(),
             penalties: Mutex::default(),
             hold_downs: Mutex::default(),
+            clocks: Mutex::default(),
             rank_hasher,
         })
     }
@@ -121,6 +133,24 @@ impl Upstreams {
             }
             _ => status.unreachable_upstreams.remove(upstream),
         });
+    }
+
+    /// Returns the median of the upstreams' clocks. Of two middle values it takes the later, since an
+    /// understated age is the worse error.
+    fn compute_median_time_us(&self) -> Option<u64> {
+        let mut times_us =
+            Vec::from_iter((self.clocks.lock().values()).map(|(time_us, received_at)| {
+                time_us.saturating_add(received_at.elapsed().as_micros() as u64)
+            }));
+        times_us.sort_unstable();
+        times_us.get(times_us.len() / 2).copied()
+    }
+
+    /// Then either `candidate` is cut off and the local clock is slow, or the upstreams' clocks are
+    /// fast. Only further upstreams can tell which.
+    fn has_clock_lead(&self, candidate: &Candidate) -> bool {
+        let known_time_us = candidate.timestamp_us.max(get_unix_time_us());
+        self.compute_median_time_us() > Some(known_time_us.saturating_add(MAX_CLOCK_LEAD_US))
     }
 
     /// Whether a follower should leave `current` for `other` if both are up to date.
@@ -229,8 +259,23 @@ impl Upstreams {
     }
 
     /// Returns the first of `upstreams` to show a valid certificate at or above `minimum_height`.
-    /// A certificate older than `max_age` counts only if no upstream shows a higher one.
+    /// A certificate older than `max_age`, or one that is old only by the upstreams' clocks, counts only
+    /// if no upstream shows a higher one.
     pub async fn find_candidate(
+        &self,
+        upstreams: Vec<Upstream>,
+        minimum_height: Height,
+        max_age: Duration,
+    ) -> Result<Candidate> {
+        let result = (self.probe_upstreams(upstreams, minimum_height, max_age)).await;
+        if let Some(time_us) = self.compute_median_time_us() {
+            let upstream_time = (time_us, std::time::Instant::now());
+            (self.status).send_modify(|status| status.upstream_time = Some(upstream_time));
+        }
+        result
+    }
+
+    async fn probe_upstreams(
         &self,
         upstreams: Vec<Upstream>,
         minimum_height: Height,
@@ -250,7 +295,7 @@ impl Upstreams {
                 Some((result, upstream)) = probes.next() => {
                     self.record_reachability(&upstream, &result);
                     match result {
-                        Ok(candidate) if candidate.height >= minimum_height && candidate.age <= max_age => return Ok(candidate),
+                        Ok(candidate) if candidate.height >= minimum_height && candidate.get_age() <= max_age && !self.has_clock_lead(&candidate) => return Ok(candidate),
                         Ok(candidate) => newest = [candidate].into_iter().chain(newest).max_by_key(|candidate| candidate.height),
                         Err(failure) => {
                             self.record_failure(&upstream, failure.kind);
@@ -303,8 +348,8 @@ impl Upstreams {
                 )
             })?;
         if let Ok(response) = &response {
-            let upstream_time = (response.get_ref().unix_time_us, std::time::Instant::now());
-            (self.status).send_modify(|status| status.upstream_time = Some(upstream_time));
+            let clock = (response.get_ref().unix_time_us, Instant::now());
+            self.clocks.lock().insert(upstream.clone(), clock);
         }
         let wire = response.map_err(NodeFailure::from).and_then(|response| {
             borsh::from_slice::<WireCertificate>(&response.get_ref().certificate)
@@ -322,7 +367,7 @@ impl Upstreams {
             upstream: upstream.clone(),
             channel,
             height: certificate.get_height(),
-            age: certificate.get_age(get_unix_time_us()),
+            timestamp_us: certificate.get_header().timestamp_us,
         })
     }
 }

@@ -62,6 +62,17 @@ pub fn start_faulty_server(fixture: &Fixture, view: &View, fault: Fault) -> Abor
     serve_faulty_view(listener, tls_config, view, fault)
 }
 
+/// Serves `view` as `node`, whose clock is at `time_us`.
+pub fn start_cut_off_server(
+    fixture: &Fixture,
+    node: usize,
+    view: &View,
+    time_us: u64,
+) -> AbortOnDropHandle<()> {
+    let (listener, tls_config) = fixture.listen_as_node(node);
+    serve_faulty_view(listener, tls_config, view, Fault::CutOff(time_us))
+}
+
 pub fn serve_faulty_view(
     listener: std::net::TcpListener,
     tls_config: rustls::ServerConfig,

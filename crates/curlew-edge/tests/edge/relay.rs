@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use tempfile::tempdir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::faulty_server::{Fault, start_faulty_server};
+use crate::faulty_server::start_cut_off_server;
 use crate::fixture::{Fixture, bind_port, get_address, open_listener};
 use crate::support::*;
 
@@ -130,18 +130,73 @@ async fn report_growing_age_with_slow_clock() {
     check_age(Relay::start(config).await.unwrap()).await;
 }
 
+const HOUR_MS: u64 = 3_600_000;
+
+async fn get_age_ms(relay: &Relay) -> u64 {
+    let (_, body) = get_path(relay, "/v1/status").await;
+    body["age_ms"].as_u64().unwrap()
+}
+
+/// Returns the age of a new view at a relay's first start and at its restart. Each node of `leads_ms`
+/// has that view, and a clock that is this far ahead of the relay's. The relay asks node 0 first.
+async fn measure_ages_ms(leads_ms: &[u64]) -> [u64; 2] {
+    let (mut fixture, directory) = (Fixture::new(), tempdir().unwrap());
+    let view = fixture.publish_view(&[], Delta::default());
+    let timestamp_us = view.get_certificate().get_header().timestamp_us;
+    let _servers = Vec::from_iter(leads_ms.iter().enumerate().map(|(node, lead_ms)| {
+        start_cut_off_server(&fixture, node, &view, timestamp_us + lead_ms * 1000)
+    }));
+    let mut ages_ms = [0; 2];
+    for age_ms in &mut ages_ms {
+        let relay = fixture.start_relay(&directory).await;
+        wait_for_install(&relay, &view).await;
+        wait_until(async || relay.get_follower_status().upstream_time.is_some()).await;
+        *age_ms = get_age_ms(&relay).await;
+        relay.stop().await;
+    }
+    ages_ms
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn ignore_fast_clock_that_most_upstreams_contradict() {
+    for leads_ms in [&[HOUR_MS, 0, 0][..], &[HOUR_MS, 0, 0, 0]] {
+        let ages_ms = measure_ages_ms(leads_ms).await;
+        assert!(
+            ages_ms.iter().all(|age_ms| *age_ms < HOUR_MS),
+            "{ages_ms:?}"
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn report_age_although_one_upstream_shares_slow_clock() {
+    for leads_ms in [&[HOUR_MS, 0][..], &[HOUR_MS, 0, HOUR_MS, HOUR_MS]] {
+        let ages_ms = measure_ages_ms(leads_ms).await;
+        assert!(
+            ages_ms.iter().all(|age_ms| *age_ms >= HOUR_MS),
+            "{ages_ms:?}"
+        );
+    }
+}
+
+/// The relay has the same inputs as in `report_age_of_cut_off_upstream_after_start_with_slow_clock`.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the relay overstates the age")]
+async fn ignore_fast_clock_of_only_reachable_upstream() {
+    let ages_ms = measure_ages_ms(&[HOUR_MS]).await;
+    assert!(
+        ages_ms.iter().all(|age_ms| *age_ms < HOUR_MS),
+        "the relay overstates the age: {ages_ms:?}"
+    );
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn report_age_of_cut_off_upstream_after_start_with_slow_clock() {
-    const HOUR_MS: u64 = 3_600_000;
     let (mut fixture, directory) = (Fixture::new(), tempdir().unwrap());
     // The upstream was cut off an hour ago, and the relay's clock is an hour slow.
     let view = fixture.publish_view(&[], Delta::default());
     let time_us = view.get_certificate().get_header().timestamp_us + HOUR_MS * 1000;
-    let upstream = start_faulty_server(&fixture, &view, Fault::CutOff(time_us));
-    let get_age_ms = async |relay: &Relay| {
-        let (_, body) = get_path(relay, "/v1/status").await;
-        body["age_ms"].as_u64().unwrap()
-    };
+    let upstream = start_cut_off_server(&fixture, 0, &view, time_us);
     let relay = fixture.start_relay(&directory).await;
     wait_for_install(&relay, &view).await;
     let age_ms = get_age_ms(&relay).await;

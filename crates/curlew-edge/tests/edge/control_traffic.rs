@@ -1,4 +1,4 @@
-//! The paths to sources and probed next hops, in a network namespace that the test creates.
+//! The paths to upstreams and probed next hops, in a network namespace that the test creates.
 
 use std::process::Command;
 use std::time::{Duration, Instant};
@@ -175,7 +175,7 @@ async fn keep_catching_up_after_search_that_precedes_control_routes() {
     run_commands(&["route delete default", "route flush proto 203"]);
     let connector = router.config.follower.get_connector().clone();
     router.config.follower = FollowerConfig::new(connector.with_pinned_node(1).unwrap());
-    // Every search fails at once, as one does while a wrong route covers the sources.
+    // Every search fails at once, as one does while a wrong route covers the upstreams.
     run_ip("rule add to 198.51.100.1 unreachable");
     let started_at = Instant::now();
     let relay = router.start_relay().await;
@@ -252,16 +252,22 @@ async fn keep_path_to_endpoints_of_encapsulating_routes() {
 
 #[tokio::test(flavor = "multi_thread")]
 #[cfg_attr(feature = "ignore-kernel-tests", ignore)]
-async fn release_former_ipv6_source_on_link() {
+async fn release_former_ipv6_upstream_on_link() {
     if !enter_namespace() {
         return;
     }
-    let (mut router, source) = (Router::new(), "fd00::7".parse().unwrap());
+    let (mut router, upstream) = (Router::new(), "fd00::7".parse().unwrap());
     router.config.follower.upstream_relays = vec!["[fd00::7]:1".into()];
     router.publish_routes(&["fd00::/120 discard"]);
     let relay = router.start_relay().await;
     wait_for_kernel("fd00::8", "discard").await;
-    wait_until(async || relay.get_kernel_status().pinned_addresses.contains(&source)).await;
+    wait_until(async || {
+        relay
+            .get_kernel_status()
+            .pinned_addresses
+            .contains(&upstream)
+    })
+    .await;
     relay.stop().await;
 
     router.config.follower.upstream_relays.clear();
@@ -269,15 +275,15 @@ async fn release_former_ipv6_source_on_link() {
     wait_until(async || !relay.get_kernel_status().is_loading).await;
     let pinned = relay.get_kernel_status().pinned_addresses;
     assert!(
-        !pinned.contains(&source),
-        "a former source is still protected"
+        !pinned.contains(&upstream),
+        "a former upstream is still protected"
     );
     wait_for_kernel("fd00::7", "discard").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 #[cfg_attr(feature = "ignore-kernel-tests", ignore)]
-async fn protect_former_ipv6_gateway_that_was_also_source() {
+async fn protect_former_ipv6_gateway_that_was_also_upstream() {
     if !enter_namespace() {
         return;
     }
@@ -319,7 +325,7 @@ async fn keep_path_that_port_rule_selects() {
 
 #[tokio::test(flavor = "multi_thread")]
 #[cfg_attr(feature = "ignore-kernel-tests", ignore)]
-async fn keep_path_to_loopback_source() {
+async fn keep_path_to_loopback_upstream() {
     if !enter_namespace() {
         return;
     }
@@ -401,7 +407,7 @@ async fn probe_next_hop_through_host_path() {
 
 #[tokio::test(flavor = "multi_thread")]
 #[cfg_attr(feature = "ignore-kernel-tests", ignore)]
-async fn release_former_source_while_another_name_is_unresolved() {
+async fn release_former_upstream_while_another_name_is_unresolved() {
     if !enter_namespace() {
         return;
     }
@@ -551,7 +557,7 @@ async fn refuse_ipsec_policy_without_control_prefix() {
 
 #[tokio::test(flavor = "multi_thread")]
 #[cfg_attr(feature = "ignore-kernel-tests", ignore)]
-async fn accept_unrelated_tunnel_and_report_one_that_later_leads_to_source() {
+async fn accept_unrelated_tunnel_and_report_one_that_later_leads_to_upstream() {
     if !enter_namespace() {
         return;
     }

@@ -125,7 +125,7 @@ async fn avoid_gateway_until_it_answers_again() {
 
 #[tokio::test(flavor = "multi_thread")]
 #[cfg_attr(feature = "ignore-kernel-tests", ignore)]
-async fn move_source_from_failed_gateway_and_back() {
+async fn move_upstream_from_failed_gateway_and_back() {
     if !enter_namespace() {
         return;
     }

@@ -1,4 +1,4 @@
-//! Next-hop resolution and the path to the sources, in a network namespace that the test creates.
+//! Next-hop resolution and the path to the upstreams, in a network namespace that the test creates.
 
 use std::net::SocketAddr;
 
@@ -309,7 +309,7 @@ async fn undo_changes_of_other_programs() {
 
 #[tokio::test(flavor = "multi_thread")]
 #[cfg_attr(feature = "ignore-kernel-tests", ignore)]
-async fn keep_path_to_sources() {
+async fn keep_path_to_upstreams() {
     if !enter_namespace() {
         return;
     }
@@ -321,7 +321,7 @@ async fn keep_path_to_sources() {
         "198.51.100.2/32 172.16.0.1",
         "2001:db8::/32 fd01::9",
     ]);
-    let check_sources = async || {
+    let check_upstreams = async || {
         wait_for_kernel("198.51.100.1", "10.0.0.1").await;
         wait_for_kernel("198.51.100.2", "10.0.0.1").await;
         wait_for_kernel("2001:db8::1", "fd00::1").await;
@@ -330,7 +330,7 @@ async fn keep_path_to_sources() {
     let relay = router.start_relay().await;
     wait_for_agreement(&relay, "198.51.100.3", "10.0.1.9").await;
     wait_for_agreement(&relay, "2001:db8::2", "fd01::9").await;
-    check_sources().await;
+    check_upstreams().await;
 
     // A relay that has no view finds the wrong routes of its previous run.
     relay.stop().await;
@@ -341,7 +341,7 @@ async fn keep_path_to_sources() {
     std::fs::remove_dir_all(&router.directory).unwrap();
     router.server = router.fixture.start_server(1, build_options());
     let relay = router.start_relay().await;
-    check_sources().await;
+    check_upstreams().await;
     assert!(relay.get_view().is_none());
 
     router.server = router.fixture.start_server(0, build_options());
@@ -377,7 +377,7 @@ async fn keep_path_to_nodes_of_next_epoch_in_policy_table() {
 
 #[tokio::test(flavor = "multi_thread")]
 #[cfg_attr(feature = "ignore-kernel-tests", ignore)]
-async fn keep_certified_path_to_sources_without_host_path() {
+async fn keep_certified_path_to_upstreams_without_host_path() {
     if !enter_namespace() {
         return;
     }
@@ -496,7 +496,7 @@ async fn restore_compatibility_mode_only_if_a_relay_cleared_it() {
 
 #[tokio::test(flavor = "multi_thread")]
 #[cfg_attr(feature = "ignore-kernel-tests", ignore)]
-async fn keep_path_to_sources_that_policy_rules_select() {
+async fn keep_path_to_upstreams_that_policy_rules_select() {
     if !enter_namespace() {
         return;
     }
@@ -506,7 +506,7 @@ async fn keep_path_to_sources_that_policy_rules_select() {
     let relay = router.start_relay().await;
     wait_for_agreement(&relay, "198.51.100.3", "10.0.0.9").await;
     wait_for_agreement(&relay, "2001:db8::2", "fd00::9").await;
-    for (family, source, [main, first, second]) in [
+    for (family, upstream, [main, first, second]) in [
         ("-4", "198.51.100.1", ["10.0.0.1", "10.0.1.1", "10.0.1.2"]),
         ("-6", "2001:db8::1", ["fd00::1", "fd01::1", "fd01::2"]),
     ] {
@@ -522,12 +522,15 @@ async fn keep_path_to_sources_that_policy_rules_select() {
                 format!("route replace default via {second} table 7"),
                 second,
             ),
-            (format!("rule add priority 25 to {source} goto 32766"), main),
+            (
+                format!("rule add priority 25 to {upstream} goto 32766"),
+                main,
+            ),
             ("rule delete priority 25".into(), second),
             ("route flush table 7".into(), main),
         ] {
             run_ip(&format!("{family} {command}"));
-            wait_for_kernel(source, gateway).await;
+            wait_for_kernel(upstream, gateway).await;
         }
     }
 }

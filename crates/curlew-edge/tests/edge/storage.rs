@@ -375,7 +375,7 @@ async fn check_no_older_view(fixture: &Fixture, directory: &TempDir, served: &Vi
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn serve_no_older_view_from_old_copy_beside_reachable_source() {
+async fn serve_no_older_view_from_old_copy_beside_reachable_upstream() {
     let (fixture, directory, _server, served) = restore_old_copy().await;
     let relay = check_no_older_view(&fixture, &directory, &served).await;
     wait_for_install(&relay, &served).await;
@@ -383,7 +383,7 @@ async fn serve_no_older_view_from_old_copy_beside_reachable_source() {
 
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the relay serves an older view")]
-async fn serve_no_older_view_from_old_copy_without_source() {
+async fn serve_no_older_view_from_old_copy_without_upstream() {
     let (fixture, directory, server, served) = restore_old_copy().await;
     drop(server);
     check_no_older_view(&fixture, &directory, &served).await;
@@ -480,7 +480,7 @@ async fn keep_files_after_start_with_file_of_other_cluster() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn refuse_view_of_cut_off_source_after_damage_with_slow_clock() {
+async fn refuse_view_of_cut_off_upstream_after_damage_with_slow_clock() {
     check_refusal_of_older_views_with_slow_clock(1).await;
 }
 

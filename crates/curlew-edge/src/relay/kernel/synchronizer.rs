@@ -36,6 +36,9 @@ use crate::relay::{State, spawn_thread};
 
 /// Most routes written before the inputs are read again: about 10 ms.
 const BATCH_SIZE: usize = 4096;
+/// The same until the first view is installed. The kernel is idle between two batches
+/// (`journal/1622-what-bounds-a-relay.md`).
+const LOAD_BATCH_SIZE: usize = 8 * BATCH_SIZE;
 /// Interval at which rejected routes and objects are tried again.
 const RETRY_INTERVAL: Duration = Duration::from_secs(60);
 /// Longest wait for a dump's turn to end before the inputs are read again.
@@ -408,9 +411,15 @@ impl Synchronizer {
             self.request_sweep(0, tokens);
         }
         self.write_control_routes()?;
+        let is_loading = self.state.kernel_status.lock().is_loading;
+        let batch_size = if is_loading {
+            LOAD_BATCH_SIZE
+        } else {
+            BATCH_SIZE
+        };
         // The kernel writes the sweep's routes while this thread looks up the others.
-        let swept_range = self.advance_sweep(&table)?;
-        let (swept_prefixes, other_prefixes) = (self.backlog.take_prefixes(BATCH_SIZE).into_iter())
+        let swept_range = self.advance_sweep(&table, batch_size)?;
+        let (swept_prefixes, other_prefixes) = (self.backlog.take_prefixes(batch_size).into_iter())
             .partition(|prefix| swept_range.is_some_and(|range| range.contains(prefix)));
         self.write_prefixes(other_prefixes, &table)?;
         self.write_prefixes(swept_prefixes, &table)?;
@@ -433,7 +442,11 @@ impl Synchronizer {
     }
 
     /// Starts the writes of the sweep's next range, and returns that.
-    fn advance_sweep(&mut self, table: &SelectedTable) -> io::Result<Option<PrefixRange>> {
+    fn advance_sweep(
+        &mut self,
+        table: &SelectedTable,
+        batch_size: usize,
+    ) -> io::Result<Option<PrefixRange>> {
         let start_sweep = || {
             Some(Sweep {
                 next_prefix: Prefix::MIN,
@@ -445,7 +458,7 @@ impl Synchronizer {
         };
         let (mut remainder, mut expected) = (table.iter_candidates(sweep.next_prefix), Vec::new());
         let mut unresolved = UnresolvedRoutes::new();
-        let routes = (remainder.by_ref().take(BATCH_SIZE)).filter_map(|(prefix, candidates)| {
+        let routes = (remainder.by_ref().take(batch_size)).filter_map(|(prefix, candidates)| {
             let action = resolve_route(
                 prefix,
                 candidates,

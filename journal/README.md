@@ -258,9 +258,10 @@ The [manual](../README.md#manual) describes the present, and the status says wha
 | [443](443-sharing-the-kernel.md) | Sharing the kernel with daemons and policy rules | In use |
 | [1103](1103-kernel-audits.md) | The kernel table: audits, the backlog and drains | Partly replaced by [1302](1302-kernel-routes-from-deltas.md) |
 | [1302](1302-kernel-routes-from-deltas.md) | Kernel routes from deltas | In use |
-| [1481](1481-a-relays-processor-time.md) | A relay's processor time, and its first load | In use |
+| [1481](1481-a-relays-processor-time.md) | A relay's processor time, and its first load | Partly replaced by [1622](1622-what-bounds-a-relay.md) |
 | [1620](1620-whose-clock-is-wrong.md) | Whose clock is wrong at a relay's start | In use |
 | [1621](1621-a-gateways-fallback-path.md) | A gateway's fallback path to the nodes | In use |
+| [1622](1622-what-bounds-a-relay.md) | What bounds a relay's cores and its first load | In use |
 
 ## Operation
 

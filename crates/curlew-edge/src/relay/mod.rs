@@ -77,8 +77,8 @@ pub struct RelayConfig {
     pub control_prefixes: Vec<Prefix>,
 }
 
-/// Each view costs a pairing and two syncs (`journal/1481-a-relays-processor-time.md`).
-const MAX_VIEWS_PER_SECOND: usize = 33;
+/// Each view costs a pairing and two syncs (`journal/1622-what-bounds-a-relay.md`).
+const MAX_VIEWS_PER_SECOND: usize = 20;
 
 impl RelayConfig {
     /// Longer than a proposer change followed by a change of upstream.

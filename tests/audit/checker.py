@@ -367,11 +367,6 @@ class Checker:
                 sessions[read.session].append((certificate.height, read))
                 minimum_ms = (read.start_us - certificate.timestamp_us) // 1000
                 maximum_ms = max(0, read.end_us - certificate.timestamp_us) // 1000
-                # Until its second view, a relay also counts the clock of its upstream.
-                for period, lead_s in self._history.relay_clock_leads:
-                    is_first_relay = read.session == format_relay_name(RELAY_NODES[0])
-                    if is_first_relay and period.start_us <= read.start_us <= period.end_us:
-                        maximum_ms += lead_s * 1000
                 failure = f"age_ms is {read.age_ms}, expected {minimum_ms} to {maximum_ms}"
                 self._check("age", minimum_ms <= read.age_ms <= maximum_ms, read, failure)
         for session, reads in sessions.items():

@@ -206,8 +206,6 @@ class History:
     unauthenticated_calls: list[Call] = field(default_factory=list)
     # HTTP lookups. Their answers are in `session_reads`.
     relay_lookups: list[Call] = field(default_factory=list)
-    # The first relay has restarted while a node's clock was this many seconds ahead.
-    relay_clock_leads: list[tuple[Interval, int]] = field(default_factory=list)
     # These relays were listening.
     relay_uptimes: list[Fault] = field(default_factory=list)
     # These relays could install no view, and no node restarted, so the nodes still knew them.

@@ -3,7 +3,6 @@
 import asyncio
 import random
 
-from audit.history import Interval, get_time_us
 from audit.host import Host
 from audit.scenario import FOLLOWER_SESSIONS, Scenario
 from audit.settings import ALL_NODES, BINARY_DIRECTORY, SEED
@@ -87,13 +86,10 @@ class HostSchedule:
         other_nodes = [node for node in ALL_NODES if node not in nodes]
         self._set_clocks({node: offset_s * (-1) ** index for index, node in enumerate(nodes)})
         self._client_host.configure(clock_offset_s=offset_s)
-        period = Interval()
         if cuts_power:
-            scenario.history.relay_clock_leads.append((period, abs(offset_s)))
             await self.cut_power(ALL_NODES)
         await scenario.wait_for_calls(other_nodes)
         await scenario.wait_for_sessions(FOLLOWER_SESSIONS)
-        period.end_us = get_time_us()
         await scenario.wait_for_ordered_writes()
         self._set_clocks({})
         self._client_host.configure()

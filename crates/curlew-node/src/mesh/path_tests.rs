@@ -430,6 +430,21 @@ fn remember_policer_between_bursts_and_regain_full_rate_without_it() {
     assert_full_rate(&mut simulation, 250);
 }
 
+/// A known issue: without slow start, the burst has left before the first acknowledgment returns.
+#[test]
+#[should_panic(expected = "the policer drops")]
+fn back_off_during_first_burst_behind_policer() {
+    let path = Path {
+        bytes_per_ms: 250.0,
+        policer_burst_ms: Some(1000.0),
+        ..FAST_PATH
+    };
+    let mut simulation = Simulation::new(path, 1, PROPOSER_WINDOW_BYTES);
+    let loads = [(Control, 200, 100), (Stream, 1_500_000, 10_000)];
+    let fraction = simulation.run_loads(10_000, &loads).get_overflow_fraction();
+    assert!(fraction < 0.33, "the policer drops {fraction} of the bytes");
+}
+
 #[test]
 fn grant_no_further_credit_while_earlier_credit_is_unused() {
     let window_bytes = get_default_window_bytes(4);

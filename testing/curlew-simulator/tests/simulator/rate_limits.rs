@@ -58,6 +58,58 @@ fn limit_operator_that_submits_through_all_nodes() -> Result<()> {
     Ok(())
 }
 
+/// Returns the most receipts above C12's limit at any time, for an operator that submits at every node.
+/// Each proposer in turn is cut off for `cut_s` of every 8 s.
+fn count_excess_receipts(seed: u64, cut_s: u32) -> Result<i64> {
+    const PERIOD_TICK_COUNT: u32 = 8 * RATE;
+    let (mut simulator, mut proposer) = start_cluster(Config {
+        operators: Operators {
+            max_updates_per_second: RATE,
+            ..Operators::default()
+        },
+        ..Config::new(4, seed)
+    })?;
+    let (nodes, mut requests) = (simulator.get_all_processes(), Vec::new());
+    let mut excess_count = i64::MIN;
+    for tick in 0..6 * PERIOD_TICK_COUNT {
+        if tick % PERIOD_TICK_COUNT == RATE {
+            proposer = (simulator.get_term_and_proposer()).map_or(proposer, |(_, node)| node);
+            simulator.apply_fault(NodeSet::from_node(proposer), Fault::Isolate)?;
+        }
+        if tick % PERIOD_TICK_COUNT == (1 + cut_s) * RATE {
+            simulator.apply_fault(nodes, Fault::Heal)?;
+        }
+        for node in nodes.iter().flat_map(|node| [node; 2]) {
+            let update = build_update(requests.len() as u32, 1, Some(1));
+            let request = simulator.sign_updates_as(0, &[update])?;
+            simulator.submit_request(node, &request);
+            requests.push(request);
+        }
+        simulator.run_for(SECOND / RATE)?;
+        let has_receipt = |request: &&_| matches!(simulator.get_reply(request), Some(Ok(_)));
+        let receipt_count = requests.iter().filter(has_receipt).count() as i64;
+        // One update per tick, a burst of two seconds, and one request.
+        excess_count = excess_count.max(receipt_count - i64::from(tick + 1 + 2 * RATE + 1));
+    }
+    Ok(excess_count)
+}
+
+/// A known issue: a node charges no request that it skips by catching up, and later proposes with that credit.
+#[test]
+#[should_panic(expected = "C12 is violated")]
+fn limit_operator_when_returned_node_becomes_proposer() {
+    let excess_count = count_excess_receipts(1, 0).unwrap();
+    assert!(
+        excess_count <= 0,
+        "excess_count is {excess_count} without a cut"
+    );
+    let counts = [1, 2, 3, 4].map(|seed| count_excess_receipts(seed, 5).unwrap());
+    assert!(
+        counts.iter().all(|&count| count <= 0),
+        "C12 is violated: the excess counts are {counts:?}"
+    );
+}
+
 /// Returns how many of two requests, each worth 200 s of the rate, are decided within 10 s.
 /// The first gets the votes of the proposer and of the node that follows it by `voter_offset`.
 fn count_decided_requests_after_shifting_partition(voter_offset: NodeIndex) -> Result<usize> {

@@ -16,6 +16,7 @@ mod lease;
 mod monitor;
 mod origin_import;
 mod ownership;
+mod prefix_state;
 mod protection;
 mod retry;
 mod rib;

@@ -229,7 +229,11 @@ impl OriginImporter {
         table: &OriginTable,
         is_permitted: &impl Fn(Prefix, Option<&Route>) -> bool,
     ) -> Option<PlannedChange> {
-        let route = match self.submissions.read_announcement(prefix, is_permitted) {
+        let announcement = self.state.rib.get_announcement(&prefix);
+        let route = match self
+            .submissions
+            .filter_announcement(prefix, announcement, is_permitted)
+        {
             Some(Announcement::Stale { .. }) => return None,
             Some(Announcement::Current(route)) => Some(route),
             None => None,

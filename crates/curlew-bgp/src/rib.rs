@@ -4,12 +4,16 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use curlew_client::RouteChange;
 use curlew_table::{Prefix, Route};
+use foldhash::HashSet;
 use netgauze_iana::address_family::AddressType;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use crate::attributes::{FAMILIES, get_family};
+
+/// Most lists of next hops that new announcements can share.
+const MAX_SHARED_ROUTE_COUNT: usize = 1 << 15;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Announcement {
@@ -24,9 +28,26 @@ pub enum Announcement {
 struct State {
     announcements: BTreeMap<Prefix, Announcement>,
     changed_prefixes: BTreeSet<Prefix>,
+    /// Recent routes, with metric 0.
+    shared_routes: HashSet<Route>,
     session_count: u64,
     /// The families whose initial routes may still arrive. `None` without a session.
     incomplete_families: Option<Vec<AddressType>>,
+}
+
+impl State {
+    /// Returns an equal route that shares its allocation with others of the same next hops.
+    fn intern_route(&mut self, route: Route) -> Route {
+        let key = route.with_metric(0);
+        if let Some(shared) = self.shared_routes.get(&key) {
+            return shared.with_metric(route.get_metric());
+        }
+        if self.shared_routes.len() == MAX_SHARED_ROUTE_COUNT {
+            self.shared_routes.clear();
+        }
+        self.shared_routes.insert(key);
+        route
+    }
 }
 
 /// The Adj-RIB-In. Sessions write it, and the importer reads it.
@@ -67,7 +88,7 @@ impl Rib {
         for (prefix, route) in changes {
             let is_change = match route {
                 Some(route) => {
-                    let announcement = Announcement::Current(route);
+                    let announcement = Announcement::Current(state.intern_route(route));
                     state.announcements.insert(prefix, announcement.clone()) != Some(announcement)
                 }
                 None => state.announcements.remove(&prefix).is_some(),
@@ -134,6 +155,16 @@ impl Rib {
 
     pub fn get_announcement(&self, prefix: &Prefix) -> Option<Announcement> {
         self.state.lock().announcements.get(prefix).cloned()
+    }
+
+    /// Like [`Self::get_announcement`] for each of `prefixes`, with one acquisition of the lock.
+    pub fn list_announcements(&self, prefixes: &[Prefix]) -> Vec<Option<Announcement>> {
+        let announcements = &self.state.lock().announcements;
+        Vec::from_iter(
+            prefixes
+                .iter()
+                .map(|prefix| announcements.get(prefix).cloned()),
+        )
     }
 
     /// Returns the numbers of announcements and of changed prefixes.

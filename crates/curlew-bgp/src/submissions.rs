@@ -3,7 +3,7 @@
 //! Queues hold prefixes, not changes. A prefix is compared when a request has room for it, and
 //! again after that request, so only its newest route is ever signed.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,12 +14,13 @@ use curlew_client::{
 };
 use curlew_table::{Entry, Prefix, Route};
 use curlew_types::{Height, View};
+use foldhash::HashSet;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::monitor::Monitor;
 use crate::retry::retry_read;
-use crate::rib::{Announcement, Rib};
+use crate::rib::Announcement;
 use crate::state::SharedState;
 
 /// Pause after a pass that submitted a request, so that a moderate rate does not use up the window.
@@ -59,7 +60,6 @@ pub struct Submissions {
     receipts: Vec<(Height, Vec<RouteChange>)>,
     fresh_read_at: Instant,
     reported_counts: [usize; 5],
-    rib: Arc<Rib>,
     monitor: Arc<Monitor>,
 }
 
@@ -69,13 +69,12 @@ impl Submissions {
             pipeline: Pipeline::new(writer),
             view: state.views.borrow().clone(),
             changed_prefixes: BTreeSet::new(),
-            in_flight_prefixes: HashSet::new(),
+            in_flight_prefixes: HashSet::default(),
             refused_prefixes: BTreeSet::new(),
             rejected_prefixes: BTreeSet::new(),
             receipts: Vec::new(),
             fresh_read_at: Instant::now(),
             reported_counts: [0; 5],
-            rib: state.rib.clone(),
             monitor: state.monitor.clone(),
         }
     }
@@ -105,13 +104,14 @@ impl Submissions {
     }
 
     /// A forbidden route counts as a withdrawal, since the peer has given up its previous route.
-    pub fn read_announcement(
+    pub fn filter_announcement(
         &mut self,
         prefix: Prefix,
+        announcement: Option<Announcement>,
         is_permitted: &impl Fn(Prefix, Option<&Route>) -> bool,
     ) -> Option<Announcement> {
         self.rejected_prefixes.remove(&prefix);
-        match self.rib.get_announcement(&prefix)? {
+        match announcement? {
             Announcement::Current(route) if !is_permitted(prefix, Some(&route)) => {
                 self.rejected_prefixes.insert(prefix);
                 None

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use crate::tuning::{LAG_TIMEOUT, PEAK_BYTES_PER_SECOND, TARGET_LATENCY};
+use crate::tuning::{DECISION_TIMEOUT, LAG_TIMEOUT, PEAK_BYTES_PER_SECOND, TARGET_LATENCY};
 
 /// The estimate of a node without work.
 const IDLE_BYTES_PER_SECOND: f64 = 2.25 * PEAK_BYTES_PER_SECOND as f64;
@@ -14,6 +14,8 @@ const MIN_BYTES_PER_SECOND: f64 = PEAK_BYTES_PER_SECOND as f64 / 64.0;
 const IDLE_WEIGHT: f64 = 0.05;
 /// The time constant of the moving averages.
 const AVERAGING_INTERVAL: Duration = LAG_TIMEOUT;
+/// Without congestion, the links' limit on the rate doubles in this time.
+const DOUBLING_INTERVAL: Duration = DECISION_TIMEOUT;
 /// Keeps the latency of a full window below 2 s where another node is the bottleneck.
 const MAX_HEADROOM: f64 = 2.0;
 const SATURATED_HEADROOM: f64 = 1.25;
@@ -55,7 +57,9 @@ pub(crate) struct ServiceRate {
     is_busy: bool,
     updated_at: Duration,
     polled_at: Duration,
-    congested_at: Option<Duration>,
+    is_congested: bool,
+    /// The rate after the last poll with congestion, and the time of that poll.
+    link_limit: Option<(f64, Duration)>,
     load: Load,
 }
 
@@ -69,9 +73,9 @@ impl ServiceRate {
         self.byte_count += byte_count as f64;
     }
 
-    /// Records that the links limit the rate. It falls to its minimum, and may then double each second.
-    pub fn record_congestion(&mut self, now: Duration) {
-        self.congested_at = Some(now);
+    /// Records that the links limit the rate. The next poll halves it, so a short burst costs little.
+    pub fn record_congestion(&mut self) {
+        self.is_congested = true;
     }
 
     pub fn set_busy(&mut self, is_busy: bool, now: Duration) {
@@ -88,12 +92,14 @@ impl ServiceRate {
         let assumed_s = IDLE_WEIGHT * self.idle_s + f64::EPSILON;
         let measured =
             (self.byte_count + assumed_s * IDLE_BYTES_PER_SECOND) / (self.busy_s + assumed_s);
-        let doubling_count =
-            (self.congested_at).map_or(f64::INFINITY, |time| (now - time).as_secs_f64());
-        let bytes_per_second = measured.clamp(
-            MIN_BYTES_PER_SECOND,
-            MIN_BYTES_PER_SECOND * doubling_count.exp2(),
-        );
+        if std::mem::take(&mut self.is_congested) {
+            let rate = (self.load.bytes_per_second / 2.0).max(MIN_BYTES_PER_SECOND);
+            self.link_limit = Some((rate, now));
+        }
+        let max_rate = (self.link_limit).map_or(f64::INFINITY, |(rate, time)| {
+            rate * (now - time).div_duration_f64(DOUBLING_INTERVAL).exp2()
+        });
+        let bytes_per_second = measured.clamp(MIN_BYTES_PER_SECOND, max_rate);
         let actual = self.byte_count / (self.busy_s + self.idle_s + f64::EPSILON);
         let max_headroom = if is_flooded { 1.0 } else { MAX_HEADROOM };
         self.load = Load {
@@ -149,15 +155,30 @@ mod tests {
         }
     }
 
+    fn congest_links(rate: &mut ServiceRate, poll_count: usize) -> f64 {
+        for _ in 0..poll_count {
+            rate.record_congestion();
+            rate.poll(false, rate.polled_at + STEP);
+        }
+        rate.get_load().bytes_per_second
+    }
+
     #[test]
-    fn double_each_second_after_congestion() {
+    fn keep_peak_rate_after_one_poll_with_congestion() {
+        let rate = congest_links(&mut ServiceRate::default(), 1);
+        assert_eq!(rate, IDLE_BYTES_PER_SECOND / 2.0);
+        assert!(rate > PEAK_BYTES_PER_SECOND as f64);
+    }
+
+    #[test]
+    fn fall_to_minimum_during_lasting_congestion_and_then_double() {
         let mut rate = ServiceRate::default();
-        rate.record_congestion(Duration::ZERO);
-        for factor in [2.0, 4.0, 8.0, 16.0, 32.0] {
+        assert_eq!(congest_links(&mut rate, 10), MIN_BYTES_PER_SECOND);
+        for factor in [4.0, 16.0, 64.0] {
             let load = run_load(&mut rate, 2_000_000, 0.5, 1);
             assert_eq!(load.bytes_per_second, factor * MIN_BYTES_PER_SECOND);
             assert!(load.is_saturated());
         }
-        assert!(!run_load(&mut rate, 2_000_000, 0.5, 3).is_saturated());
+        assert!(!run_load(&mut rate, 2_000_000, 0.5, 1).is_saturated());
     }
 }

@@ -60,8 +60,8 @@ impl Mempool {
     }
 
     /// Records that the links cannot carry the proposer's own batches.
-    pub fn record_congestion(&mut self, now: Duration) {
-        self.service_rate.record_congestion(now);
+    pub fn record_congestion(&mut self) {
+        self.service_rate.record_congestion();
     }
 
     /// Records a takeover within the term. If this node has taken over, `last_proposal_at` is the

@@ -339,7 +339,7 @@ impl Replica {
         if (self.dissemination)
             .poll_congestion(&self.context, self.mempool.is_lagging(&self.context))
         {
-            self.mempool.record_congestion(self.context.now);
+            self.mempool.record_congestion();
         }
         let uncongested_peers = self.links.take_uncongested_peers(&self.context);
         if !uncongested_peers.is_empty() && !self.pacemaker.is_progressing(&self.context) {

@@ -89,9 +89,20 @@ impl LaneWriter {
         (self.delayed_at).is_some_and(|time| context.now < time + HOLD_INTERVAL)
     }
 
-    /// Returns whether a full link keeps a batch from a quorum. Late reports alone may be due to noisy hosts.
-    pub fn is_congested(&self, context: &Context) -> bool {
-        !context.backlogged_peers.is_empty() && self.has_late_batch(context)
+    /// Returns whether full links keep a batch from a quorum. Late reports alone may be due to noisy hosts,
+    /// and a faulty peer can fill its own link. A full link to a forwarder delays its whole region.
+    pub fn is_congested(&self, context: &Context, peers: NodeSet) -> bool {
+        let (cluster, backlogged) = (&context.cluster, context.backlogged_peers);
+        let delayed = (0..cluster.get_region_count())
+            .filter(|region| {
+                (self.choose_forwarder(context, *region, peers))
+                    .is_some_and(|forwarder| backlogged.contains(forwarder))
+            })
+            .fold(backlogged, |nodes, region| {
+                nodes | cluster.get_region_nodes(region)
+            });
+        cluster.get_node_count() - delayed.len() < cluster.get_quorum()
+            && self.has_late_batch(context)
     }
 
     fn has_late_batch(&self, context: &Context) -> bool {
@@ -301,4 +312,33 @@ impl LaneWriter {
 fn sign_header(context: &Context, position: u64, base: u64, batch_id: BatchId) -> LaneHeader {
     let (cluster, signer) = (&context.cluster, &*context.signer);
     LaneHeader::sign(cluster, context.node, position, base, batch_id, signer)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_requests::{build_context, sign_withdrawal};
+
+    #[test]
+    fn report_congestion_only_if_full_links_keep_late_batch_from_quorum() {
+        for (backlogged_count, age_ms, expected) in
+            [(1, 700, false), (2, 699, false), (2, 700, true)]
+        {
+            let mut context = build_context(0);
+            let mut writer = LaneWriter::new(&context.cluster);
+            writer.unsettled.push_back(OwnBatch {
+                position: 1,
+                batch: Batch::build(vec![sign_withdrawal(1)]),
+                written_at: context.now,
+                is_acknowledged: false,
+            });
+            context.now += Duration::from_millis(age_ms);
+            context.backlogged_peers = (1..=backlogged_count).collect();
+            let is_congested = writer.is_congested(&context, context.get_other_nodes());
+            assert_eq!(
+                is_congested, expected,
+                "backlogged_count {backlogged_count}, age_ms {age_ms}"
+            );
+        }
+    }
 }

@@ -22,10 +22,13 @@ The join already compares each record with the old one. It now notes whether any
 | --- | --- | --- |
 | Before | 0.213 to 0.215 | 23 to 26; 45 to 48 ms |
 | No second lookup | 0.190 to 0.198 | 22 to 25; 45 to 47 ms |
-| Also 25 views/s | 0.166 to 0.170 | 31 to 32; 51 to 55 ms |
-| **Also 20 views/s** | 0.148 to 0.153 | 32 to 38; 60 to 66 ms |
+| **Also 25 views/s** | 0.166 to 0.170 | 31 to 32; 51 to 55 ms |
+| Also 20 views/s | 0.148 to 0.153 | 32 to 38; 60 to 66 ms |
 
-That is a trade. An update reaches a relay of a busy cluster 12 ms later, and 17 ms at p99, beside a commit of 360 ms. It stays within the 100 ms from a view to the kernel, and saves 1,800 cores in a fleet of 40,000.
+That is a trade. An update reaches a relay of a busy cluster 9 ms later, beside a commit of 360 ms, and a fleet of 40,000 saves 1,000 cores.
+
+**Wrong first choice:** 20 views/s, which had a p99 of 62 ms from a view to the kernel. But the benchmark's server releases every view, and a node with hundreds of subscribers does not.
+If it releases slightly more often than the relay verifies, an update can wait a whole interval at both. That is 100 ms at 20 views/s, the whole target, and 80 ms at 25. This bound is computed, not measured.
 
 ## With a kernel table
 

@@ -78,7 +78,7 @@ pub struct RelayConfig {
 }
 
 /// Each view costs a pairing and two syncs (`journal/1622-what-bounds-a-relay.md`).
-const MAX_VIEWS_PER_SECOND: usize = 20;
+const MAX_VIEWS_PER_SECOND: usize = 25;
 
 impl RelayConfig {
     /// Longer than a proposer change followed by a change of upstream.

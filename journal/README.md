@@ -96,6 +96,7 @@ The [manual](../README.md#manual) describes the present, and the status says wha
 | [1080](1080-origins.md) | Origins, leases and drains | In use |
 | [1321](1321-what-origins-left-open.md) | What origins left open | In use |
 | [1501](1501-two-unexplained-trials-of-origins.md) | Two unexplained trials of origins, and their cost at Peak | Measurement |
+| [1623](1623-a-second-expiry-after-a-heal.md) | A second expiry after a heal | In use |
 
 ## Cryptography and credentials
 

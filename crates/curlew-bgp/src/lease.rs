@@ -62,7 +62,12 @@ impl LeaseKeeper {
             Some(time) => now >= time + lease * self.hold_down_factor,
             None => is_live && phase != ImportPhase::Incomplete,
         };
-        if lease.is_zero() || !may_renew || self.next_renewal_at.is_some_and(|time| now < time) {
+        // The last renewal may have cited an old view during a cut, and then ends before the next is due.
+        let has_clock_jumped = (self.cited_clock_ms).is_some_and(|cited_ms| {
+            Duration::from_millis(clock_ms.saturating_sub(cited_ms)) >= 2 * interval
+        });
+        let is_due = has_clock_jumped || self.next_renewal_at.is_none_or(|time| now >= time);
+        if lease.is_zero() || !may_renew || !is_due {
             return false;
         }
         (self.cited_clock_ms, self.next_renewal_at) = (Some(clock_ms), Some(now + interval));

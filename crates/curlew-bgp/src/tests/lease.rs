@@ -114,6 +114,18 @@ fn continue_lease_that_delayed_renewal_has_revived_and_count_its_expiry() {
 }
 
 #[test]
+fn renew_at_once_if_last_renewal_cited_old_view() {
+    let mut model = Model::new();
+    assert_eq!(model.run_until_renewal(ImportPhase::Reconciled, 1), Some(0));
+    let (state, interval) = (model.build_state(), Duration::from_secs(1));
+    let now = model.started_at + Duration::from_secs(4);
+    let renewals = [1000, 2000, 4000, 4000].map(|clock_ms| {
+        (model.keeper).poll_renewal(&state, clock_ms, ImportPhase::Reconciled, interval, now)
+    });
+    assert_eq!(renewals, [true, false, true, false]);
+}
+
+#[test]
 fn detect_renewal_of_other_writer() {
     let mut model = Model::new();
     model.run_until_renewal(ImportPhase::Reconciled, 1);

@@ -3,7 +3,7 @@
 //! An entry names only its operator, whose key may also serve other gateways and commands. So the
 //! gateway records each route in a log before it submits it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, btree_map};
 use std::ops::Range;
 
 use curlew_client::VersionTag;
@@ -34,6 +34,15 @@ pub struct Claim {
     /// recovery brings back a lower entry.
     pub highest_rank: (u64, u64),
 }
+
+static EMPTY_CLAIM: Claim = Claim {
+    certified: None,
+    submitted: Vec::new(),
+    earlier: Vec::new(),
+    operator_id: None,
+    oldest_routes: [0; 4],
+    highest_rank: (0, 0),
+};
 
 impl Claim {
     /// Returns the claim once `route` is certified.
@@ -244,15 +253,7 @@ impl Claims {
     }
 
     pub fn get_claim(&self, prefix: &Prefix) -> &Claim {
-        static EMPTY: Claim = Claim {
-            certified: None,
-            submitted: Vec::new(),
-            earlier: Vec::new(),
-            operator_id: None,
-            oldest_routes: [0; 4],
-            highest_rank: (0, 0),
-        };
-        self.by_prefix.get(prefix).unwrap_or(&EMPTY)
+        self.by_prefix.get(prefix).unwrap_or(&EMPTY_CLAIM)
     }
 
     pub fn set_claim(&mut self, prefix: Prefix, claim: Claim) {
@@ -263,10 +264,14 @@ impl Claims {
             std::mem::replace(stored, claim) != *stored
         };
         if is_changed {
-            self.unsaved_prefixes.insert(prefix);
-            if let Some(prefixes) = &mut self.changed_prefixes {
-                prefixes.insert(prefix);
-            }
+            self.mark_changed(prefix);
+        }
+    }
+
+    fn mark_changed(&mut self, prefix: Prefix) {
+        self.unsaved_prefixes.insert(prefix);
+        if let Some(prefixes) = &mut self.changed_prefixes {
+            prefixes.insert(prefix);
         }
     }
 
@@ -307,12 +312,26 @@ impl Claims {
         prefixes.iter().map(get_record).collect()
     }
 
-    /// Sets a claim that follows from a view, in which the prefix has `rank` ([`get_rank`]).
-    pub fn update_claim(&mut self, prefix: Prefix, mut claim: Claim, rank: (u64, u64)) {
-        let lacks_rank = claim.highest_rank == (0, 0) && claim != Claim::default();
-        if lacks_rank || claim != *self.get_claim(&prefix) {
+    /// Replaces a claim by one that follows from a view, in which the prefix has `rank` ([`get_rank`]).
+    pub fn update_claim(
+        &mut self,
+        prefix: Prefix,
+        rank: (u64, u64),
+        build_claim: impl FnOnce(&Claim) -> Claim,
+    ) {
+        let slot = self.by_prefix.entry(prefix);
+        let stored = match &slot {
+            btree_map::Entry::Occupied(slot) => slot.get(),
+            btree_map::Entry::Vacant(_) => &EMPTY_CLAIM,
+        };
+        let mut claim = build_claim(stored);
+        let lacks_rank = claim.highest_rank == (0, 0) && claim != EMPTY_CLAIM;
+        if lacks_rank || claim != *stored {
             claim.highest_rank = claim.highest_rank.max(rank);
-            self.set_claim(prefix, claim);
+        }
+        if claim != *stored {
+            slot.insert_entry(claim);
+            self.mark_changed(prefix);
         }
     }
 

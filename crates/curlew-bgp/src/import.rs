@@ -104,26 +104,24 @@ impl Importer {
         let operator_id = self.get_operator_id();
         for prefix in prefixes {
             // No pass compares a stale prefix, and the peer may announce it again first.
-            let claim = claims.get_claim(&prefix);
             if let Some(Announcement::Stale { .. }) = self.state.rib.get_announcement(&prefix)
                 && let Some(entry) = view.get_table().get_entry(&prefix)
-                && claim.is_repeated_by_command(&entry, operator_id)
+                && claims
+                    .get_claim(&prefix)
+                    .is_repeated_by_command(&entry, operator_id)
             {
-                claims.update_claim(
-                    prefix,
-                    claim.with_override(None, &entry, operator_id),
-                    get_rank(&view, Some(&entry)),
-                );
+                claims.update_claim(prefix, get_rank(&view, Some(&entry)), |claim| {
+                    claim.with_override(None, &entry, operator_id)
+                });
             }
             self.submissions.changed_prefixes.insert(prefix);
         }
         for (prefix, route) in self.submissions.take_certified_changes() {
             let entry = view.get_table().get_entry(&prefix);
             let rank = get_rank(&view, entry.as_ref());
-            let claim = claims
-                .get_claim(&prefix)
-                .with_receipt(route, entry, operator_id);
-            claims.update_claim(prefix, claim, rank);
+            claims.update_claim(prefix, rank, |claim| {
+                claim.with_receipt(route, entry, operator_id)
+            });
         }
     }
 
@@ -259,32 +257,31 @@ impl Importer {
         let (claim, operator_id) = (claims.get_claim(&prefix), self.get_operator_id());
         let action = select_action(announcement.clone(), claim, current.as_ref(), operator_id);
         claims.set_overridden_route(prefix, announced.filter(|_| action == Action::Yield));
-        let claim = claims.get_claim(&prefix);
         let (view, writer) = (&self.submissions.view, self.submissions.get_writer());
         let rank = get_rank(view, current.as_ref());
         match action {
             Action::Keep | Action::Yield => {
                 self.overridden_prefixes.extend(announced.map(|_| prefix));
-                claims.update_claim(
-                    prefix,
-                    claim.with_override(announced, &current?, operator_id),
-                    rank,
-                );
+                let entry = current?;
+                claims.update_claim(prefix, rank, |claim| {
+                    claim.with_override(announced, &entry, operator_id)
+                });
             }
-            Action::Adopt(route) => {
-                claims.update_claim(prefix, claim.with_certified(route, operator_id), rank)
-            }
-            Action::Release => claims.update_claim(prefix, claim.with_withdrawal(), rank),
+            Action::Adopt(route) => claims.update_claim(prefix, rank, |claim| {
+                claim.with_certified(route, operator_id)
+            }),
+            Action::Release => claims.update_claim(prefix, rank, Claim::with_withdrawal),
             // A tombstone would take an entry, and cancel no recorded request. Until the refused
             // requests expire, the claim covers one that a node has admitted nevertheless.
             Action::Submit(None) if current.is_none() && !writer.has_undecided_update(&prefix) => {
+                let claim = claims.get_claim(&prefix);
                 let file = writer.get_client().get_cluster().get_file();
                 if (1..file.minimum_request_epoch).contains(&claim.highest_rank.0)
                     && file.get_minimum_table_epoch() <= view.get_height().epoch
                 {
                     claims.set_claim(prefix, claim.with_expired_requests());
                 } else {
-                    claims.update_claim(prefix, claim.clone(), rank);
+                    claims.update_claim(prefix, rank, Claim::clone);
                     self.abandoned_prefixes.insert(prefix);
                 }
             }
@@ -299,23 +296,28 @@ impl Importer {
 
     /// Adds `change` to the claim of its prefix, and returns the previous claim.
     fn claim_change(&self, change: &PlannedChange, claims: &mut Claims) -> Claim {
-        let previous = claims.get_claim(&change.prefix).clone();
-        let mut claim = previous.clone();
-        if !claim.submitted.contains(&change.route) {
-            claim.submitted.reserve_exact(1);
-            claim.submitted.push(change.route.clone());
-            if claim.certified.is_none() {
-                claim.operator_id.get_or_insert(self.get_operator_id());
+        let (rank, mut previous) = (
+            get_rank(&self.submissions.view, change.current.as_ref()),
+            Claim::default(),
+        );
+        claims.update_claim(change.prefix, rank, |stored| {
+            previous = stored.clone();
+            let mut claim = stored.clone();
+            if !claim.submitted.contains(&change.route) {
+                claim.submitted.reserve_exact(1);
+                claim.submitted.push(change.route.clone());
+                if claim.certified.is_none() {
+                    claim.operator_id.get_or_insert(self.get_operator_id());
+                }
             }
-        }
-        if change.current.is_none() {
-            // The request may be a retry in a later epoch, and so expire later.
-            claim.highest_rank = claim
-                .highest_rank
-                .max((self.submissions.view.get_height().epoch, 0));
-        }
-        let rank = get_rank(&self.submissions.view, change.current.as_ref());
-        claims.update_claim(change.prefix, claim, rank);
+            if change.current.is_none() {
+                // The request may be a retry in a later epoch, and so expire later.
+                claim.highest_rank = claim
+                    .highest_rank
+                    .max((self.submissions.view.get_height().epoch, 0));
+            }
+            claim
+        });
         previous
     }
 

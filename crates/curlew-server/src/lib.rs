@@ -19,6 +19,6 @@ pub use metrics::ServerMetrics;
 pub use publisher::{ViewPublisher, build_initial_adoption};
 pub use server::{
     Caller, ConnectionId, GrpcServer, SERVER_NICE_INCREMENT, ServerOptions, add_health_service,
-    decode_messages, encode_messages, lower_thread_priority,
+    count_reader_threads, decode_messages, encode_messages, lower_thread_priority,
 };
 pub use shutdown::listen_for_shutdown;

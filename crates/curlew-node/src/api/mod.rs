@@ -25,7 +25,9 @@ use curlew_rpc::proto::monitor_server::MonitorServer;
 use curlew_rpc::proto::updates_server;
 use curlew_rpc::proto::views_server;
 use curlew_rpc::tls::{Revocations, build_node_server_config, list_retired_keys};
-use curlew_server::{GrpcServer, ServerOptions, ViewPublisher, add_health_service};
+use curlew_server::{
+    GrpcServer, ServerOptions, ViewPublisher, add_health_service, count_reader_threads,
+};
 use curlew_types::Cluster;
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
@@ -144,6 +146,7 @@ fn build_server_options(processor_count: usize, host_node_count: usize) -> Serve
     let interval = PROCESSOR_TIME_PER_SEND * host_node_count as u32 / processor_count as u32;
     ServerOptions {
         min_interval_per_subscriber: interval.max(defaults.min_interval_per_subscriber),
+        reader_thread_count: count_reader_threads(processor_count, host_node_count),
         ..defaults
     }
 }
@@ -189,12 +192,21 @@ mod tests {
     use super::*;
 
     #[test]
-    fn pace_subscribers_by_share_of_host_processors() {
-        let intervals_us =
-            [(8, 3), (8, 1), (2, 1), (32, 1)].map(|(processor_count, node_count)| {
-                let options = build_server_options(processor_count, node_count);
-                options.min_interval_per_subscriber.as_micros()
-            });
-        assert_eq!(intervals_us, [150, 50, 200, 40]);
+    fn limit_readers_by_share_of_host_processors() {
+        let get_limits = |(processor_count, node_count)| {
+            let options = build_server_options(processor_count, node_count);
+            (
+                options.min_interval_per_subscriber.as_micros(),
+                options.reader_thread_count,
+            )
+        };
+        assert_eq!(
+            [(2, 1), (8, 1), (32, 1)].map(get_limits),
+            [(200, 2), (50, 4), (40, 8)]
+        );
+        assert_eq!(
+            [(8, 3), (32, 8), (32, 120)].map(get_limits),
+            [(150, 1), (100, 2), (1500, 1)]
+        );
     }
 }

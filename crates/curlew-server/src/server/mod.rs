@@ -84,11 +84,19 @@ impl Default for ServerOptions {
             max_transfer_count: 512,
             update_interval: Duration::from_millis(300),
             min_interval_per_subscriber: Duration::from_micros(40),
-            reader_thread_count: available_parallelism()
-                .map_or(2, |count| (count.get() / 2).clamp(2, 8)),
+            reader_thread_count: count_reader_threads(
+                available_parallelism().map_or(1, usize::from),
+                1,
+            ),
             retired_keys: HashMap::new(),
         }
     }
+}
+
+/// Returns the reader threads of each of `server_count` servers that share `processor_count` processors.
+/// Together they leave half of those to the commits, also while all of them have work.
+pub fn count_reader_threads(processor_count: usize, server_count: usize) -> usize {
+    ((processor_count / 2).max(2) / server_count).clamp(1, 8)
 }
 
 /// A running server. Dropping it closes the listener and every connection.

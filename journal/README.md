@@ -241,6 +241,7 @@ The [manual](../README.md#manual) describes the present, and the status says wha
 | [1102](1102-pacing-and-relay-trees.md) | Pacing, and views in a relay tree | In use |
 | [1300](1300-a-log-of-encoded-deltas.md) | A log of encoded deltas | In use |
 | [1480](1480-the-cost-of-a-subscriber.md) | The cost of a subscriber | In use |
+| [1640](1640-subscribers-and-commit-latency.md) | Subscribers and commit latency | In use |
 
 ## Kernel routes
 
@@ -293,6 +294,7 @@ The [manual](../README.md#manual) describes the present, and the status says wha
 | [1260](1260-processor-time-of-a-node.md) | A node's processor time | In use |
 | [1440](1440-fewer-pairings.md) | Fewer pairings, and a shorter tick | In use |
 | [1441](1441-verification-jobs-and-the-protocol-thread.md) | Verification jobs, and the protocol thread's cost per request | In use |
+| [1641](1641-what-bounds-a-node.md) | What bounds a node's cores, its ingress and its request rate | Measurement |
 | [1160](1160-where-the-time-goes.md) | Where the time goes at full size | Measurement |
 | [1164](1164-peak-on-one-machine-with-lanes.md) | Peak on one machine was slower with lanes | Measurement |
 | [1165](1165-failover-and-load-at-full-size.md) | Failover and load at full size | Measurement |

@@ -16,8 +16,8 @@ One run each, at a median steal of 0.7 to 2%. These hosts were calmer than those
 
 **Wrong guess:** that the burst matters, and not the total. Neither way to flatten it gained anything at Peak.
 
-**Under Bulk, the thread count matters.** All five runs with four threads per node lost a term, and the other regions' windows were 1,300 to 1,900 ms. A run with one thread kept its term, with windows of 410 to 555 ms.
-`readers` took the same 0.54 cores, and the subscribers' p99 rose from 225 to 420 ms.
+**Under Bulk, the thread count matters.** All five runs with four threads per node lost a term, and the other regions' windows were 1,300 to 1,900 ms. Two runs with one thread kept their term, with windows of 410 to 645 ms.
+In the first, `readers` took the same 0.54 cores, and the subscribers' p99 rose from 225 to 420 ms. One run with four threads at the lowest nice value and 20 releases/s also kept its term, with windows of 470 to 762 ms and 304 ms for the subscribers.
 
 ## Priorities
 
@@ -42,6 +42,7 @@ That is also dangerous: a reader that drops the last reference to a table takes 
 
 A node's share of its host is the processors divided by the nodes with one IP address. Its reader threads are half of that share, and each send is charged 400 µs of it, which is 13 times its cost.
 A node that has 8 cores to itself thus keeps four threads, and releases every view. A fixed interval of 50 ms would have slowed that one too.
+Fewer threads cost transfers: in single runs of `matrix transfers` on 32 cores without steal, 334 of them took 5 s with the two threads of 8 nodes, and 9 s with the one of 16. Eight threads took 4 to 5 s, and the target is 15.
 
 A release used to leave as soon as the token bucket allowed, with a view that had already waited. It now waits for the next view. `edge_benchmark fan-out --subscribers 334` on 32 idle cores, two runs each:
 

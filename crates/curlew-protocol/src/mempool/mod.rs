@@ -210,8 +210,8 @@ impl Mempool {
         &mut self.store
     }
 
-    pub fn is_flooded(&self, now: Duration) -> bool {
-        self.throttle.has_busy_source(now)
+    pub fn get_throttle(&self) -> &Throttle {
+        &self.throttle
     }
 
     /// Returns whether a batch that a quorum has reported is undecided for longer than usual.
@@ -323,16 +323,21 @@ impl Mempool {
         self.poll_forwards(context, chain, links, has_quorum);
         (self.proposal_queue.tracker).look_up_unproposed(chain, now, |_| false);
         self.proposal_queue.remove_decided(context, chain);
-        let is_late = self.lanes.lags_by(context, LAG_TIMEOUT)
-            || (self.proposal_queue.tracker.iter().next())
-                .is_some_and(|entry| context.has_expired(entry.added_at, LAG_TIMEOUT));
-        self.throttle.poll(is_late, self.get_load(), now);
         let boot_requests = self.boot_requests.poll(context, chain);
         if self.is_proposing {
             (self.proposal_queue).add_requests(&boot_requests, Limits::default(), now);
         }
         self.retrieval.remove_expired(context);
         self.store.remove_expired(context);
+    }
+
+    /// Scales the timeout with `measured_bound`, so a flood gains nothing when it raises Δ.
+    pub fn poll_throttle(&mut self, context: &Context, measured_bound: Duration) {
+        let timeout = LAG_TIMEOUT.mul_f64(measured_bound.div_duration_f64(context.delay_bound));
+        let is_late = self.lanes.lags_by(context, timeout)
+            || (self.proposal_queue.tracker.iter().next())
+                .is_some_and(|entry| context.has_expired(entry.added_at, timeout));
+        self.throttle.poll(is_late, self.get_load(), context.now);
     }
 
     /// An honest proposer drops the requests that exceed a rate limit or `max_entry_count`. Every node

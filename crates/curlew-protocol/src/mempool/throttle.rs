@@ -93,8 +93,13 @@ impl Throttle {
         self.is_blocked(source, now.saturating_sub(LAG_TIMEOUT))
     }
 
-    pub fn has_busy_source(&self, now: Duration) -> bool {
-        self.count_blocked(now.saturating_sub(LAG_TIMEOUT)) > 0
+    pub fn is_flooded(&self, now: Duration) -> bool {
+        self.is_active() || self.count_blocked(now.saturating_sub(LAG_TIMEOUT)) > 0
+    }
+
+    /// Returns the requests per second of the operators that are not busy.
+    pub fn get_other_rate(&self) -> f64 {
+        self.other_rate.0
     }
 
     /// Returns whether `source` has recently exceeded its rate.

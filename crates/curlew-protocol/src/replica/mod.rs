@@ -218,9 +218,9 @@ impl Replica {
             self.poll_startup();
             self.poll_stall();
             let sync_age = self.sync_monitor.get_sync_age(now);
-            // Faulty nodes must not gain time from a flood.
-            let lateness = (now - self.next_poll_at) * u32::from(!self.mempool.is_flooded(now));
-            self.delay_bound.record_poll(lateness, sync_age);
+            let throttle = self.mempool.get_throttle();
+            (self.delay_bound).record_flood(throttle.is_flooded(now), throttle.get_other_rate());
+            (self.delay_bound).record_poll(now - self.next_poll_at, sync_age);
             self.context.delay_bound = self.delay_bound.get_duration();
         }
         if self.pacemaker.check_next_share(&mut self.context) {
@@ -347,6 +347,7 @@ impl Replica {
         }
         let has_quorum = self.has_voting_quorum();
         (self.mempool).poll(&mut self.context, &self.safety, &self.links, has_quorum);
+        (self.mempool).poll_throttle(&self.context, self.delay_bound.get_measured_duration());
 
         let has_overdue_request = |replica: &Self| {
             let height = replica.dissemination.get_newest_height();

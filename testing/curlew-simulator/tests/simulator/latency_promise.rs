@@ -290,7 +290,6 @@ fn keep_latency_promise_with_half_of_the_cores() {
 }
 
 #[test]
-#[should_panic(expected = "P5 is violated")]
 fn keep_latency_promise_behind_backlog_of_restart_at_peak() {
     for seed in 1..=5 {
         let arguments = format!("kill-all --retry-without-quorum {SCALED_PEAK} --seed {seed}");

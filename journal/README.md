@@ -74,6 +74,7 @@ The [manual](../README.md#manual) describes the present, and the status says wha
 | [482](482-a-backlog-that-yields.md) | A backlog that yields to new requests | Withdrawn |
 | [440](440-rate-limits-across-restarts.md) | Rate limits across restarts | In use |
 | [1400](1400-windows-from-the-service-rate.md) | Windows from the service rate | In use |
+| [1168](1168-what-ends-terms-under-bulk-and-collusion.md) | What ends terms under Bulk and collusion | In use |
 | [1401](1401-a-busy-operator-takes-the-lane.md) | A busy operator takes the lane | In use |
 | [1402](1402-a-flood-in-the-first-honest-term.md) | A flood in the first honest term | Open |
 

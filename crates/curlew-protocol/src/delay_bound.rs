@@ -25,7 +25,7 @@ pub(crate) struct DelayBound {
 impl DelayBound {
     pub fn get_duration(&self) -> Duration {
         let processor_bound =
-            (self.mean_lateness * LATENESS_FACTOR).clamp(DELTA, MAX_LATENESS_BOUND);
+            (self.mean_lateness * LATENESS_FACTOR).clamp(DELTA, Duration::from_millis(crate::read_switch!("X_CAP_MS", 250)));
         // Leaves a tenth for processing, as `DELTA` does on a link of 180 ms.
         let link_bound = self.quorum_round_trip / 2 * 10 / 9;
         processor_bound.max(link_bound).max(self.mean_sync_age)

@@ -14,6 +14,17 @@ const fn multiply_delta(factor: f64) -> Duration {
     Duration::from_micros((DELTA.as_micros() as f64 * factor) as u64)
 }
 
+/// An experiment's parameter, from the environment.
+#[macro_export]
+macro_rules! read_switch {
+    ($name:literal, $default:expr) => {{
+        static VALUE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
+            std::env::var($name).map_or($default, |text| text.parse().unwrap())
+        });
+        *VALUE
+    }};
+}
+
 /// Resolution of the timers that are not on the commit path.
 pub const POLL_INTERVAL: Duration = multiply_delta(0.25);
 
@@ -113,7 +124,7 @@ const REPAIR_BYTES_PER_SECOND: usize = 8 << 20;
 /// Returns the shortest mean interval between proposals. Each costs every node a signature and an
 /// fsync, and the nodes of one host share its cores and disk (`journal/104-tick-per-host.md`).
 pub fn get_min_tick(cluster: &Cluster) -> Duration {
-    (MIN_TICK.max(TICK_PER_NODE * cluster.get_node_count() as u32))
+    (MIN_TICK.max(Duration::from_micros(read_switch!("X_TICK_US", 210)) * cluster.get_node_count() as u32))
         .max(TICK_PER_HOST_NODE * count_host_nodes(cluster) as u32)
 }
 
@@ -122,7 +133,7 @@ pub fn get_min_tick(cluster: &Cluster) -> Duration {
 pub fn get_forward_interval(cluster: &Cluster, slack: Duration) -> Duration {
     let node_count = cluster.get_node_count() as u32;
     let max_wait = (TICK_PER_NODE * node_count).saturating_sub(MIN_TICK);
-    FORWARD_INTERVAL_PER_NODE * node_count + slack.min(max_wait)
+    FORWARD_INTERVAL_PER_NODE * node_count + slack.min(max_wait) * read_switch!("X_SLACK", 1) as u32
 }
 
 /// Returns the interval between a node's reports to the proposer.

@@ -156,7 +156,7 @@ impl Forwarder {
     ) -> Vec<Request> {
         let (mut late, now) = (Vec::new(), context.now);
         let copy_count = tracker.get_request_count() * context.cluster.get_node_count();
-        let margin = REPAIR_TIMEOUT + TIMEOUT_PER_REQUEST_AND_NODE * copy_count as u32;
+        let margin = REPAIR_TIMEOUT + Duration::from_micros(crate::read_switch!("X_FORWARD_US", 250)) * copy_count as u32;
         let max_timeout = context.scale_timeout(DECISION_TIMEOUT);
         let proposal_timeout = (min_delay + context.scale_timeout(margin)).min(max_timeout);
         let decision_timeout =

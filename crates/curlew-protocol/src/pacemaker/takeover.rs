@@ -72,7 +72,7 @@ impl Takeover {
             (self.get_silence_deadline(context), 1)
         } else {
             // Not scaled: a busy proposer has a long Δ, and no certificate forms while the nodes are split.
-            (self.challenge?.1 + RETRY_TIMEOUT, 2)
+            (self.challenge?.1 + if crate::read_switch!("X_RETRY_SCALED", 0) == 1 { context.scale_timeout(RETRY_TIMEOUT) } else { RETRY_TIMEOUT }, 2)
         };
         let range = context.get_range().checked_add(step)?;
         Some((deadline.max(self.scheduled_at + MARGIN), range))

@@ -189,7 +189,7 @@ impl StreamSet {
         cost: usize,
         is_eligible: impl Fn(StreamIndex) -> bool,
     ) -> Option<StreamIndex> {
-        if cost < MIN_STRIPED_COST {
+        if cost < MIN_STRIPED_COST || std::env::var_os("X_NO_STRIPES").is_some() {
             return self.selector.find_best(is_eligible);
         }
         let streams = self.selector.rank_peers().into_iter();

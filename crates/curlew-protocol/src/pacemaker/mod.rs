@@ -56,6 +56,8 @@ pub(crate) struct Pacemaker {
     backdated_at: Option<Duration>,
     complaint: Option<&'static str>,
     next_complaint_at: Duration,
+    pub failed_term_count: u32,
+    pub traced_at: u64,
 }
 
 /// Returns the term that follows if the current proposer fails.
@@ -78,6 +80,8 @@ impl Pacemaker {
             backdated_at: None,
             complaint: None,
             next_complaint_at: context.now,
+            failed_term_count: 0,
+            traced_at: 0,
         }
     }
 
@@ -136,6 +140,9 @@ impl Pacemaker {
     }
 
     pub fn poll(&mut self, context: &mut Context, links: &Links, observations: &Observations) {
+        if context.now > self.restarted_at + 3 * crate::tuning::HOLD_INTERVAL / 2 && self.is_progressing(context) {
+            self.failed_term_count = 0;
+        }
         let settled_at = if observations.is_lagging {
             context.now
         } else {
@@ -274,6 +281,7 @@ impl Pacemaker {
             "entering a new term"
         );
         context.counters.term_change_count += 1;
+        self.failed_term_count = (self.failed_term_count + 1).min(3);
 
         self.placement
             .record_term_entry(context, term, self.progress_at.is_some());

@@ -219,9 +219,33 @@ impl Replica {
             self.poll_stall();
             let sync_age = self.sync_monitor.get_sync_age(now);
             // Faulty nodes must not gain time from a flood.
-            let lateness = (now - self.next_poll_at) * u32::from(!self.mempool.is_flooded(now));
+            let lateness = (now - self.next_poll_at) * u32::from(!self.mempool.is_flooded(now) || crate::read_switch!("X_FLOOD_LATENESS", 0) == 1);
             self.delay_bound.record_poll(lateness, sync_age);
-            self.context.delay_bound = self.delay_bound.get_duration();
+            let load = self.mempool.get_load();
+            let mut bound = self.delay_bound.get_duration();
+            if load.is_saturated() {
+                bound = bound.max(Duration::from_millis(crate::read_switch!("X_SATURATED_MS", 0)));
+            }
+            if load.is_saturated() || crate::read_switch!("X_BACKOFF_ALWAYS", 0) == 1 {
+                bound += bound * self.pacemaker.failed_term_count * crate::read_switch!("X_BACKOFF", 0) as u32 / 100;
+            }
+            self.context.delay_bound = bound;
+            if crate::read_switch!("X_TRACE", 0) == 1 && self.context.unix_us / 500_000 != self.pacemaker.traced_at {
+                self.pacemaker.traced_at = self.context.unix_us / 500_000;
+                let tip = self.safety.get_chain().get_tip_height();
+                let decided = self.safety.get_decided().get_height();
+                let newest = self.dissemination.get_newest_height().unwrap_or_default();
+                eprintln!(
+                    "XS {} {} {} {} {} {} {} {} {} {} {} {}",
+                    self.pacemaker.traced_at, self.context.node, self.context.get_term(), bound.as_millis(),
+                    (load.bytes_per_second / 1e3) as u64, (load.headroom * 100.0) as u64, u8::from(self.mempool.is_flooded(now)),
+                    if newest.term == tip.term { newest.sequence.saturating_sub(tip.sequence).min(999) } else { 999 },
+                    if tip.term == decided.term { tip.sequence.saturating_sub(decided.sequence).min(999) } else { 999 },
+                    self.safety.iter_undecided_batches().map(|batch| batch.get_body().get_byte_count()).sum::<usize>() / 1000,
+                    self.context.get_proposer().unwrap_or(0),
+                    self.pacemaker.get_complaint().unwrap_or("-").replace(' ', "_"),
+                );
+            }
         }
         if self.pacemaker.check_next_share(&mut self.context) {
             self.advance_elections();

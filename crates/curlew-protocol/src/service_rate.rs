@@ -56,6 +56,7 @@ pub(crate) struct ServiceRate {
     updated_at: Duration,
     polled_at: Duration,
     congested_at: Option<Duration>,
+    link_limit: Option<f64>,
     load: Load,
 }
 
@@ -94,6 +95,16 @@ impl ServiceRate {
             MIN_BYTES_PER_SECOND,
             MIN_BYTES_PER_SECOND * doubling_count.exp2(),
         );
+        let halving_ms = crate::read_switch!("X_HALVING_MS", 100);
+        let bytes_per_second = if halving_ms == 0 { bytes_per_second } else {
+            let elapsed_s = (now - self.polled_at).as_secs_f64();
+            let limit = match self.congested_at.take() {
+                Some(_) => self.load.bytes_per_second * (-elapsed_s.min(0.05) * 1e3 / halving_ms as f64).exp2(),
+                None => self.link_limit.unwrap_or(f64::INFINITY) * (elapsed_s * 1e3 / crate::read_switch!("X_DOUBLING_MS", 1000) as f64).exp2(),
+            }.max(MIN_BYTES_PER_SECOND);
+            self.link_limit = Some(limit);
+            measured.clamp(MIN_BYTES_PER_SECOND, limit)
+        };
         let actual = self.byte_count / (self.busy_s + self.idle_s + f64::EPSILON);
         let max_headroom = if is_flooded { 1.0 } else { MAX_HEADROOM };
         self.load = Load {

@@ -315,7 +315,7 @@ impl Mempool {
             self.submit_requests(context, safety, deferred, None);
         }
         self.ingress.poll(context, safety, &self.rate_limits);
-        if self.writer.is_congested(context) {
+        if self.writer.is_congested(context, links.get_peers()) {
             self.service_rate.record_congestion(now);
         }
         (self.service_rate).poll(self.throttle.is_active(), now);

@@ -240,7 +240,7 @@ impl Replica {
                     self.pacemaker.traced_at, self.context.node, self.context.get_term(), bound.as_millis(),
                     (load.bytes_per_second / 1e3) as u64, (load.headroom * 100.0) as u64, u8::from(self.mempool.is_flooded(now)),
                     if newest.term == tip.term { newest.sequence.saturating_sub(tip.sequence).min(999) } else { 999 },
-                    if tip.term == decided.term { tip.sequence.saturating_sub(decided.sequence).min(999) } else { 999 },
+                    self.context.backlogged_peers.len() + 0 * decided.term as usize,
                     self.safety.iter_undecided_batches().map(|batch| batch.get_body().get_byte_count()).sum::<usize>() / 1000,
                     self.context.get_proposer().unwrap_or(0),
                     self.pacemaker.get_complaint().unwrap_or("-").replace(' ', "_"),

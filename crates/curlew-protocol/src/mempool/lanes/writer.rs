@@ -90,8 +90,20 @@ impl LaneWriter {
     }
 
     /// Returns whether a full link keeps a batch from a quorum. Late reports alone may be due to noisy hosts.
-    pub fn is_congested(&self, context: &Context) -> bool {
-        !context.backlogged_peers.is_empty() && self.has_late_batch(context)
+    pub fn is_congested(&self, context: &Context, peers: NodeSet) -> bool {
+        let cluster = &context.cluster;
+        let is_backlogged = |region: &RegionIndex| {
+            (self.choose_forwarder(context, *region, peers))
+                .is_some_and(|node| context.backlogged_peers.contains(node))
+        };
+        let regions = (0..cluster.get_region_count()).filter(is_backlogged);
+        let delayed = regions.fold(context.backlogged_peers, |nodes, region| nodes | cluster.get_region_nodes(region));
+        let limit = match crate::read_switch!("X_CONGESTED", 1) {
+            0 => 0,
+            1 => cluster.get_node_count() - cluster.get_quorum(),
+            _ => cluster.get_node_count() / 2,
+        };
+        delayed.len() > limit && self.has_late_batch(context)
     }
 
     fn has_late_batch(&self, context: &Context) -> bool {

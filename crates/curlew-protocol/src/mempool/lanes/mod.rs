@@ -130,6 +130,8 @@ impl Lanes {
                 true => (RETRY_TIMEOUT, DECISION_TIMEOUT),
                 false => (OVERDUE_TIMEOUT - RETRY_TIMEOUT, OVERDUE_TIMEOUT),
             };
+            let extra = OVERDUE_TIMEOUT * crate::read_switch!("X_OVERLOAD", 0) as u32 / 100 * u32::from(context.now < self.overloaded_until);
+            let timeout = timeout + extra;
             // A proposer must not be able to silence an owner by keeping it behind.
             let time = if owner == context.node {
                 context.now

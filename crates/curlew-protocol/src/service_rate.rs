@@ -106,7 +106,7 @@ impl ServiceRate {
             measured.clamp(MIN_BYTES_PER_SECOND, limit)
         };
         let actual = self.byte_count / (self.busy_s + self.idle_s + f64::EPSILON);
-        let max_headroom = if is_flooded { 1.0 } else { MAX_HEADROOM };
+        let max_headroom = if is_flooded { crate::read_switch!("X_FLOOD_HEADROOM", 100) as f64 / 100.0 } else { MAX_HEADROOM };
         self.load = Load {
             bytes_per_second,
             headroom: (bytes_per_second / actual).clamp(1.0, max_headroom),

@@ -134,6 +134,14 @@ impl Mempool {
         self.service_rate.get_load()
     }
 
+    fn get_lane_load(&self) -> Load {
+        let mut load = self.get_load();
+        if self.throttle.is_active() {
+            load.headroom = 1.0;
+        }
+        load
+    }
+
     /// See [`crate::Status::has_timed_out_request`]. It lasts until a client's retry would time out too.
     pub fn has_timed_out_request(&self, now: Duration) -> bool {
         (self.ingress.timed_out_at).is_some_and(|time| now < time + 2 * REQUEST_LIFETIME)
@@ -360,7 +368,7 @@ impl Mempool {
                 Stage::Unproposed
             }
         };
-        let load = self.get_load();
+        let load = self.get_lane_load();
         self.lanes
             .poll(context, &mut self.store, links, load, find_stage);
         self.writer.poll(context, &mut self.lanes, &mut self.store);

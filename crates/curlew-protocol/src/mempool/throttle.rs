@@ -148,7 +148,7 @@ impl Throttle {
             self.busy_rate.add_requests(busy_count);
             let source_count = self.count_blocked(now.saturating_sub(LAG_TIMEOUT))
                 + usize::from(!self.is_busy(source, now));
-            let rate = (self.limit - self.other_rate.0).max(GUARANTEED_RATE as f64);
+            let rate = (self.limit - self.other_rate.0.max(crate::read_switch!("X_RESERVED", 0) as f64)).max(GUARANTEED_RATE as f64);
             let delay = Duration::from_secs_f64((busy_count * source_count) as f64 / rate);
             // A source within its rate may send bursts.
             let until = self.blocked_until.entry(source).or_default();

@@ -323,9 +323,11 @@ impl Mempool {
         self.poll_forwards(context, chain, links, has_quorum);
         (self.proposal_queue.tracker).look_up_unproposed(chain, now, |_| false);
         self.proposal_queue.remove_decided(context, chain);
-        let is_late = self.lanes.lags_by(context, LAG_TIMEOUT)
+        static UNSCALED: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var_os("X_UNSCALED").is_some());
+        let timeout = if *UNSCALED { LAG_TIMEOUT.mul_f64(0.1 / context.delay_bound.as_secs_f64()) } else { LAG_TIMEOUT };
+        let is_late = self.lanes.lags_by(context, timeout)
             || (self.proposal_queue.tracker.iter().next())
-                .is_some_and(|entry| context.has_expired(entry.added_at, LAG_TIMEOUT));
+                .is_some_and(|entry| context.has_expired(entry.added_at, timeout));
         self.throttle.poll(is_late, self.get_load(), now);
         let boot_requests = self.boot_requests.poll(context, chain);
         if self.is_proposing {

@@ -211,7 +211,7 @@ impl Mempool {
     }
 
     pub fn is_flooded(&self, now: Duration) -> bool {
-        self.throttle.has_busy_source(now)
+        self.throttle.has_busy_source(now) || self.throttle.is_active()
     }
 
     /// Returns whether a batch that a quorum has reported is undecided for longer than usual.

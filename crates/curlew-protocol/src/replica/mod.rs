@@ -218,9 +218,8 @@ impl Replica {
             self.poll_startup();
             self.poll_stall();
             let sync_age = self.sync_monitor.get_sync_age(now);
-            // Faulty nodes must not gain time from a flood.
-            let lateness = (now - self.next_poll_at) * u32::from(!self.mempool.is_flooded(now));
-            self.delay_bound.record_poll(lateness, sync_age);
+            let is_flooded = self.mempool.is_flooded(now);
+            (self.delay_bound).record_poll(now - self.next_poll_at, sync_age, is_flooded);
             self.context.delay_bound = self.delay_bound.get_duration();
         }
         if self.pacemaker.check_next_share(&mut self.context) {

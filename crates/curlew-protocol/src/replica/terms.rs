@@ -69,6 +69,7 @@ impl Replica {
         let proposer = certificate.get_proposer(&context.cluster);
         context.outbox.push_action(Action::GrantWindow(proposer));
         self.pacemaker.enter_term(context, certificate);
+        (self.delay_bound).enter_term(self.mempool.is_flooded(context.now));
         self.takeover.enter_term(context);
         let parent = (proposer == context.node).then(|| context.get_range_start());
         self.dissemination.change_proposer(context, parent);

@@ -35,8 +35,9 @@ pub(super) struct Forwarder {
     unproposed_bytes: usize,
     proposed: VecDeque<Forward>,
     pub window: Window,
-    /// A moving average of the time from a forward to its proposal.
+    /// The longest recent time from a forward to its proposal. It decays from `delay_updated_at` on.
     delay: Duration,
+    delay_updated_at: Duration,
     /// The small requests of this term, and those of them that have taken the lane.
     small: RecentSum,
     bypassed: RecentSum,
@@ -55,6 +56,7 @@ impl Forwarder {
             proposed: VecDeque::new(),
             window: Window::new(DECISION_TIMEOUT, min_window_bytes),
             delay: Duration::ZERO,
+            delay_updated_at: Duration::ZERO,
             small: RecentSum::new(HOLD_INTERVAL),
             bypassed: RecentSum::new(HOLD_INTERVAL),
             term_hold: HoldTimer::default(),
@@ -122,7 +124,9 @@ impl Forwarder {
 
     fn acknowledge_forward(&mut self, forward: Forward, now: Duration) {
         (self.window).record_acknowledgment(forward.batch.get_body().get_byte_count(), now);
-        self.delay = (self.delay * 7 + (now - forward.sent_at)) / 8;
+        let elapsed = now - std::mem::replace(&mut self.delay_updated_at, now);
+        let decay = (-elapsed.div_duration_f64(HOLD_INTERVAL)).exp();
+        self.delay = self.delay.mul_f64(decay).max(now - forward.sent_at);
         self.proposed.push_back(forward);
     }
 
@@ -135,7 +139,7 @@ impl Forwarder {
         }
     }
 
-    /// Returns the requests that `tip_table` lacks for 0.5 Δ longer than usual, or than `min_delay`. A lane
+    /// Returns the requests that `tip_table` lacks for 0.5 Δ longer than any recent one, or than `min_delay`. A lane
     /// costs more than a forward, so on busy hosts the timeout must follow the delay. Also returns those
     /// that stay undecided: a proposal that no other node gets is no progress.
     pub fn take_late_requests(
@@ -176,11 +180,14 @@ impl Forwarder {
             .any(|forward| forward.sent_at >= self.term_entered_at);
         let requests = list_requests(late);
         if is_current {
-            self.window.record_late_acknowledgment(now);
             let sizes = requests
                 .iter()
                 .map(|request| BatchBody::measure_request(request));
             self.bypassed.add_amount(sizes.sum(), now);
+            // A short pause of one host must not send the next seconds' requests into the lane.
+            if 4 * self.bypassed.get_sum() >= self.small.get_sum() {
+                self.window.record_late_acknowledgment(now);
+            }
         }
         self.small.remove_expired(context);
         self.bypassed.remove_expired(context);

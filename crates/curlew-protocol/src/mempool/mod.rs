@@ -80,11 +80,12 @@ pub(crate) struct Mempool {
     bypassed_since: Option<Duration>,
 }
 
-/// Returns the minimums of the forward window and of the lane's: half a second and a second of this
-/// node's receipts, or of an equal share of the peak.
+/// Returns the minimums of the forward window and of the lane's. The first is half a second of this node's
+/// receipts, or of its share if one region has the whole peak. The second is a second of its receipts, or of an equal share.
 fn compute_min_windows(cluster: &Cluster, receipt_bytes_per_second: usize) -> (usize, usize) {
     let rate = receipt_bytes_per_second.max(PEAK_BYTES_PER_SECOND / cluster.get_node_count());
-    (rate / 2, rate)
+    let region_rate = PEAK_BYTES_PER_SECOND * cluster.get_region_count() / cluster.get_node_count();
+    (rate.max(region_rate) / 2, rate)
 }
 
 impl Mempool {

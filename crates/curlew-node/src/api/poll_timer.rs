@@ -22,7 +22,7 @@ pub(super) struct PollTimer {
 
 impl PollTimer {
     pub fn new() -> Self {
-        Self::with_rate(MAX_POLLS_PER_SECOND)
+        Self::with_rate(std::env::var("POLLS").map_or(MAX_POLLS_PER_SECOND, |v| v.parse().unwrap()))
     }
 
     fn with_rate(polls_per_second: usize) -> Self {

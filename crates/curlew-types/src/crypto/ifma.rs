@@ -51,7 +51,8 @@ impl DecodedItem {
 
 /// Whether the library selects its AVX-512 backend on this processor.
 pub(super) fn is_supported() -> bool {
-    is_x86_feature_detected!("avx512f")
+    static OFF: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("NOIFMA").is_ok());
+    !*OFF && is_x86_feature_detected!("avx512f")
         && is_x86_feature_detected!("avx512vl")
         && is_x86_feature_detected!("avx512ifma")
 }

@@ -89,7 +89,7 @@ impl Pacing {
         self.host_cost_rate = self.host_cost_rate
             * (-elapsed.div_duration_f64(RETRY_TIMEOUT)).exp()
             + host_cost as f64 / RETRY_TIMEOUT.as_secs_f64();
-        let load_tick = TICK_PER_HOST_COST_RATE.mul_f64(self.host_cost_rate);
+        let load_tick = TICK_PER_HOST_COST_RATE.mul_f64(self.host_cost_rate * std::env::var("TICK").map_or(1.0, |v| v.parse::<f64>().unwrap()));
         self.min_tick = load_tick.min(MAX_LOAD_TICK).max(self.cluster_tick);
         self.proposed_at = Some(now);
         self.batching_delay = (self.batching_delay + self.tick / BATCHING_GAIN_DIVISOR)

@@ -60,7 +60,7 @@ pub(crate) fn build_runtime_with_idle_hook(
 ) -> Result<Runtime, Error> {
     Builder::new_multi_thread()
         .thread_name(name)
-        .worker_threads(1)
+        .worker_threads(if name == "api" { std::env::var("API").map_or(1, |v| v.parse().unwrap()) } else { 1 })
         .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
         .on_thread_start(move || lower_thread_priority(nice_increment))
         .on_thread_park(on_idle)

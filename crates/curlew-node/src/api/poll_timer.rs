@@ -49,7 +49,7 @@ impl PollTimer {
     /// Ends the current or the next wait. Call it after queuing a batch of responses.
     pub fn interrupt_wait(&self) {
         self.state.lock().is_interrupted = true;
-        self.interrupted.notify_one();
+        self.interrupted.notify_all();
     }
 }
 

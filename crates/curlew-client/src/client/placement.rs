@@ -8,7 +8,7 @@ use curlew_types::{DELTA, NodeIndex};
 use crate::Connector;
 
 /// Of a client's request streams, and of its connections for reads.
-pub const MAX_CONNECTION_COUNT: usize = 10;
+pub const MAX_CONNECTION_COUNT: usize = 9;
 /// The connections to the client's own region. With eight regions, each other one gets one too.
 const HOME_INDEXES: [usize; 3] = [0, 1, 9];
 

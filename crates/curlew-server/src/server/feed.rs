@@ -168,6 +168,11 @@ impl Feed {
             if release.is_some() {
                 self.release.send_replace(release);
                 self.pause_releases(&mut pacer).await;
+                if crate::read_switch!("X_ALIGN", 0) == 1 && newest.has_changed().unwrap_or(false) {
+                    newest.mark_unchanged();
+                    timeout(pacer.interval, newest.changed()).await.ok();
+                    newest.mark_changed();
+                }
             }
         }
     }

@@ -80,6 +80,7 @@ impl WakeDelays {
 
 /// A token bucket of releases.
 pub(super) struct Pacer {
+    pub interval: Duration,
     max_interval: Duration,
     full_at: Instant,
     sample_at: Instant,
@@ -92,6 +93,7 @@ pub(super) struct Pacer {
 impl Pacer {
     pub fn new(max_interval: Duration, now: Instant) -> Self {
         Self {
+            interval: Duration::ZERO,
             max_interval,
             full_at: now,
             sample_at: now,
@@ -117,10 +119,12 @@ impl Pacer {
         let contention = wait_ns as f64 / run_ns.max(1) as f64;
         let slowdown = (1.0 + CONTENTION_FACTOR * contention.powi(2)).min(MAX_SLOWDOWN);
         self.wake_delay = (self.wake_delay * 7 + wake_delay.min(self.max_interval)) / 8;
-        let min_interval = MIN_INTERVAL_PER_SUBSCRIBER * subscriber_count;
-        let interval = (self.wake_delay * INTERVAL_PER_MEAN_WAKE_DELAY)
+        let default_us = crate::read_switch!("X_RELEASE_US", MIN_INTERVAL_PER_SUBSCRIBER.as_micros() as u64);
+        let min_interval = Duration::from_micros(default_us) * subscriber_count;
+        let interval = (self.wake_delay * crate::read_switch!("X_WAKE_FACTOR", INTERVAL_PER_MEAN_WAKE_DELAY.into()) as u32)
             .clamp(min_interval, min_interval.mul_f64(slowdown))
             .min(self.max_interval);
+        self.interval = interval;
         self.full_at = self.full_at.max(now) + interval;
         let pause = (self.full_at - now).saturating_sub(interval * (BURST_RELEASE_COUNT - 1));
         pause.min(interval)

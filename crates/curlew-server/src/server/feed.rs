@@ -56,7 +56,7 @@ pub(super) struct Feed {
     /// The view of subscriptions and transfers, and that of reads, which may be lower.
     newest: watch::Sender<Option<ServedView>>,
     readable: watch::Sender<Option<ServedView>>,
-    release: watch::Sender<Option<Release>>,
+    release: [watch::Sender<Option<Release>>; 32],
     /// Held while `newest` changes, so that its pending changes lead to that view.
     deltas: Mutex<DeltaLog>,
     pub bulk_threads: Arc<BulkThreads>,
@@ -85,7 +85,7 @@ impl Feed {
             threads,
             newest: watch::Sender::new(None),
             readable: watch::Sender::new(None),
-            release: watch::Sender::new(None),
+            release: std::array::from_fn(|_| watch::Sender::new(None)),
             deltas: Mutex::new(DeltaLog::new(std::time::Instant::now())),
             bulk_threads: Arc::new(BulkThreads::new()),
         });
@@ -165,9 +165,17 @@ impl Feed {
                 self.metrics.cached_delta_bytes.set(byte_count as i64);
                 release
             };
-            if release.is_some() {
-                self.release.send_replace(release);
-                self.pause_releases(&mut pacer).await;
+            if let Some(release) = release {
+                let start = release.released_at;
+                let mut due_at = start;
+                for group in &self.release {
+                    if due_at > Instant::now() + Duration::from_micros(500) {
+                        sleep_until(due_at - Duration::from_micros(500)).await;
+                    }
+                    group.send_replace(Some(Release { released_at: Instant::now(), ..release.clone() }));
+                    due_at += Duration::from_micros(crate::read_switch!("X_SPREAD_US", 0)) * group.receiver_count() as u32;
+                }
+                self.pause_releases(&mut pacer, start).await;
                 if crate::read_switch!("X_ALIGN", 0) == 1 && newest.has_changed().unwrap_or(false) {
                     newest.mark_unchanged();
                     timeout(pacer.interval, newest.changed()).await.ok();
@@ -179,8 +187,8 @@ impl Feed {
 
     /// Waits until `pacer` allows a release. A node verifies few certificates unless it is asked, so
     /// it is asked for every view, except those that a later one would replace within the pause.
-    async fn pause_releases(&self, pacer: &mut Pacer) {
-        let (subscriber_count, now) = (self.metrics.subscribers.get() as u32, Instant::now());
+    async fn pause_releases(&self, pacer: &mut Pacer, now: Instant) {
+        let subscriber_count = self.metrics.subscribers.get() as u32;
         let pause = pacer.record_release(
             subscriber_count,
             self.wake_delays.take_mean(),
@@ -199,7 +207,7 @@ impl Feed {
     }
 
     pub fn watch_releases(&self) -> watch::Receiver<Option<Release>> {
-        self.release.subscribe()
+        self.release.iter().min_by_key(|group| group.receiver_count()).unwrap().subscribe()
     }
 
     /// Returns the view of subscriptions and transfers.

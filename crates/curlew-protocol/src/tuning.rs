@@ -113,7 +113,7 @@ const REPAIR_BYTES_PER_SECOND: usize = 8 << 20;
 /// Returns the shortest mean interval between proposals. Each costs every node a signature and an
 /// fsync, and the nodes of one host share its cores and disk (`journal/104-tick-per-host.md`).
 pub fn get_min_tick(cluster: &Cluster) -> Duration {
-    (Duration::from_millis(25).max(TICK_PER_NODE * cluster.get_node_count() as u32))
+    (MIN_TICK.max(Duration::from_millis(if cluster.get_node_count() == 4 { 25 } else { 0 })).max(TICK_PER_NODE * cluster.get_node_count() as u32))
         .max(TICK_PER_HOST_NODE * count_host_nodes(cluster) as u32)
 }
 

@@ -15,8 +15,11 @@ mod updates;
 
 use std::net::TcpListener;
 use std::sync::Arc;
+use std::thread::available_parallelism;
+use std::time::Duration;
 
 use bytes::Bytes;
+use curlew_protocol::tuning::count_host_nodes;
 use curlew_rpc::proto::cluster_files_server::ClusterFilesServer;
 use curlew_rpc::proto::monitor_server::MonitorServer;
 use curlew_rpc::proto::updates_server;
@@ -39,6 +42,10 @@ use crate::readiness::{check_reads, check_writes};
 use crate::shared::Shared;
 use crate::starting_table::StartingTableService;
 use crate::threads::{build_runtime_with_idle_hook, request_short_time_slices};
+
+/// The least time of the node's processors for each send to a subscriber. A send takes about 30 µs, so
+/// subscribers get at most 7.5% of them (`journal/1640-subscribers-and-commit-latency.md`).
+const PROCESSOR_TIME_PER_SEND: Duration = Duration::from_micros(400);
 
 /// Dropping this value stops the server.
 pub(crate) struct ApiServer {
@@ -70,6 +77,7 @@ impl ApiServer {
             Participant::Standby(_) => (None, ViewPublisher::new()),
         };
         let cluster = epochs.cluster.clone();
+        let processor_count = available_parallelism().map_or(1, usize::from);
         let server = GrpcServer::start(
             listener,
             build_node_server_config(&cluster, &epochs.keys)?,
@@ -77,7 +85,7 @@ impl ApiServer {
             build_routes(epochs, ingress.as_ref().map(watch::Sender::subscribe)),
             ServerOptions {
                 retired_keys: list_retired_keys(&cluster),
-                ..ServerOptions::default()
+                ..build_server_options(processor_count, count_host_nodes(&cluster))
             },
         );
         Ok(Self {
@@ -130,6 +138,16 @@ impl Drop for ApiServer {
     }
 }
 
+/// `host_node_count` nodes share the `processor_count` processors.
+fn build_server_options(processor_count: usize, host_node_count: usize) -> ServerOptions {
+    let defaults = ServerOptions::default();
+    let interval = PROCESSOR_TIME_PER_SEND * host_node_count as u32 / processor_count as u32;
+    ServerOptions {
+        min_interval_per_subscriber: interval.max(defaults.min_interval_per_subscriber),
+        ..defaults
+    }
+}
+
 fn build_routes(epochs: EpochsService, ingress: Option<CurrentIngress>) -> Routes {
     let cluster_files = ClusterFilesServer::new(epochs.history.clone());
     let participant = epochs.participant.clone();
@@ -164,4 +182,19 @@ fn encode_field(value: &impl borsh::BorshSerialize) -> Bytes {
     let mut bytes = Vec::with_capacity(borsh::object_length(value).unwrap_or_default());
     (value.serialize(&mut bytes)).expect("writing to a Vec cannot fail");
     bytes.into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pace_subscribers_by_share_of_host_processors() {
+        let intervals_us =
+            [(8, 3), (8, 1), (2, 1), (32, 1)].map(|(processor_count, node_count)| {
+                let options = build_server_options(processor_count, node_count);
+                options.min_interval_per_subscriber.as_micros()
+            });
+        assert_eq!(intervals_us, [150, 50, 200, 40]);
+    }
 }

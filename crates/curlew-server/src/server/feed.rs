@@ -13,7 +13,7 @@ use tonic::Status;
 
 use super::bulk_threads::{BulkThreads, run_blocking};
 use super::delta_log::{DeltaLog, IDLE_TIMEOUT, NextDelta};
-use super::pacer::{Pacer, ThreadStatistics, WakeDelays};
+use super::pacer::{Pacer, ThreadStatistics, WakeDelays, wait_for_fresh_view};
 use super::shared_delta::SharedDelta;
 use super::snapshots::Snapshots;
 use super::transfers::Transfers;
@@ -92,7 +92,12 @@ impl Feed {
         let mut queue = publisher.open_queue();
         feed.drain_queue(&mut queue);
         runtime.spawn(Arc::clone(&feed).receive_adoptions(queue));
-        runtime.spawn(Arc::clone(&feed).release_views(options.update_interval));
+        let pacer = Pacer::new(
+            options.min_interval_per_subscriber,
+            options.update_interval,
+            Instant::now(),
+        );
+        runtime.spawn(Arc::clone(&feed).release_views(pacer));
         runtime.spawn((publisher.get_relay_reports().clone()).maintain_registry(metrics.clone()));
         feed
     }
@@ -144,8 +149,7 @@ impl Feed {
         }
     }
 
-    async fn release_views(self: Arc<Self>, max_interval: Duration) {
-        let mut pacer = Pacer::new(max_interval, Instant::now());
+    async fn release_views(self: Arc<Self>, mut pacer: Pacer) {
         let mut newest = self.newest.subscribe();
         newest.mark_changed();
         loop {
@@ -167,14 +171,18 @@ impl Feed {
             };
             if release.is_some() {
                 self.release.send_replace(release);
-                self.pause_releases(&mut pacer).await;
+                self.pause_releases(&mut pacer, &mut newest).await;
             }
         }
     }
 
     /// Waits until `pacer` allows a release. A node verifies few certificates unless it is asked, so
     /// it is asked for every view, except those that a later one would replace within the pause.
-    async fn pause_releases(&self, pacer: &mut Pacer) {
+    async fn pause_releases(
+        &self,
+        pacer: &mut Pacer,
+        newest: &mut watch::Receiver<Option<ServedView>>,
+    ) {
         let (subscriber_count, now) = (self.metrics.subscribers.get() as u32, Instant::now());
         let pause = pacer.record_release(
             subscriber_count,
@@ -182,14 +190,14 @@ impl Feed {
             || self.threads.take_times(),
             now,
         );
-        if pause > ADOPTION_DURATION {
+        if pause.start > ADOPTION_DURATION {
             self.publisher.request_every_view(false);
-            sleep_until(now + pause - ADOPTION_DURATION).await;
+            sleep_until(now + pause.start - ADOPTION_DURATION).await;
         }
         self.publisher.request_every_view(subscriber_count > 0);
         // Even an elapsed timer waits for the next millisecond.
-        if !pause.is_zero() {
-            sleep_until(now + pause).await;
+        if !pause.start.is_zero() {
+            wait_for_fresh_view(newest, now + pause.start..now + pause.end).await;
         }
     }
 

@@ -67,6 +67,9 @@ pub struct ServerOptions {
     pub max_transfer_count: usize,
     /// Longest pause between two updates of a subscription. It is shorter with few subscribers or idle processors.
     pub update_interval: Duration,
+    /// The mean pause between two updates is at least this times the subscriber count. A send takes
+    /// about 30 µs, so the default uses most of one processor.
+    pub min_interval_per_subscriber: Duration,
     /// Threads that serve readers' connections. Defaults to half of the processors, from 2 to 8.
     pub reader_thread_count: usize,
     /// Keys that TLS accepts, but that may only fetch cluster files.
@@ -80,6 +83,7 @@ impl Default for ServerOptions {
             max_subscriber_count: 4096,
             max_transfer_count: 512,
             update_interval: Duration::from_millis(300),
+            min_interval_per_subscriber: Duration::from_micros(40),
             reader_thread_count: available_parallelism()
                 .map_or(2, |count| (count.get() / 2).clamp(2, 8)),
             retired_keys: HashMap::new(),

@@ -1,16 +1,16 @@
-//! Releases views less often while the server's threads wait for processors, which leaves those to
-//! the commits (`journal/1300-a-log-of-encoded-deltas.md`).
+//! Limits the rate of releases by the subscriber count, and further while the server's threads wait for
+//! processors, which leaves those to the commits (`journal/1300-a-log-of-encoded-deltas.md`).
 
 use std::fs::File;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until, timeout_at};
 
-/// A release costs the server about 30 µs per subscriber, so this uses most of an idle core.
-const MIN_INTERVAL_PER_SUBSCRIBER: Duration = Duration::from_micros(40);
 /// The interval grows by this factor times the square of the contention, up to the limit.
 const CONTENTION_FACTOR: f64 = 8.0;
 const MAX_SLOWDOWN: f64 = 25.0;
@@ -80,6 +80,7 @@ impl WakeDelays {
 
 /// A token bucket of releases.
 pub(super) struct Pacer {
+    min_interval_per_subscriber: Duration,
     max_interval: Duration,
     full_at: Instant,
     sample_at: Instant,
@@ -90,8 +91,13 @@ pub(super) struct Pacer {
 }
 
 impl Pacer {
-    pub fn new(max_interval: Duration, now: Instant) -> Self {
+    pub fn new(
+        min_interval_per_subscriber: Duration,
+        max_interval: Duration,
+        now: Instant,
+    ) -> Self {
         Self {
+            min_interval_per_subscriber,
             max_interval,
             full_at: now,
             sample_at: now,
@@ -100,14 +106,15 @@ impl Pacer {
         }
     }
 
-    /// Returns the pause before the next release. `wake_delay` is the mean of the previous one.
+    /// Returns the pause before the next release, which should coincide with the first view that arrives
+    /// in that range. `wake_delay` is the mean of the previous release.
     pub fn record_release(
         &mut self,
         subscriber_count: u32,
         wake_delay: Duration,
         take_times: impl FnOnce() -> SchedulerTimes,
         now: Instant,
-    ) -> Duration {
+    ) -> Range<Duration> {
         if now >= self.sample_at {
             let times = take_times();
             self.times = [0, 1].map(|index| self.times[index] * 3 / 4 + times[index]);
@@ -117,24 +124,76 @@ impl Pacer {
         let contention = wait_ns as f64 / run_ns.max(1) as f64;
         let slowdown = (1.0 + CONTENTION_FACTOR * contention.powi(2)).min(MAX_SLOWDOWN);
         self.wake_delay = (self.wake_delay * 7 + wake_delay.min(self.max_interval)) / 8;
-        let min_interval = MIN_INTERVAL_PER_SUBSCRIBER * subscriber_count;
+        let min_interval = self.min_interval_per_subscriber * subscriber_count;
         let interval = (self.wake_delay * INTERVAL_PER_MEAN_WAKE_DELAY)
             .clamp(min_interval, min_interval.mul_f64(slowdown))
             .min(self.max_interval);
         self.full_at = self.full_at.max(now) + interval;
         let pause = (self.full_at - now).saturating_sub(interval * (BURST_RELEASE_COUNT - 1));
-        pause.min(interval)
+        let pause = pause.min(interval);
+        pause..(pause + interval).min(self.max_interval)
+    }
+}
+
+/// Waits until `period.start`. If `newest` has changed by then, also waits for its next view, at most until
+/// `period.end`. At the same rate of releases, subscribers so get each of them without a delay.
+pub(super) async fn wait_for_fresh_view<T>(
+    newest: &mut watch::Receiver<T>,
+    period: Range<Instant>,
+) {
+    sleep_until(period.start).await;
+    if newest.borrow_and_update().has_changed() {
+        timeout_at(period.end, newest.changed()).await.ok();
+        newest.mark_changed();
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use tokio::time::timeout;
+
     use super::*;
+
+    #[tokio::test]
+    async fn hold_view_of_pause_until_next_view_or_end_of_period() {
+        let (now, (sender, mut newest)) = (Instant::now(), watch::channel(()));
+        let (short_timeout, long_timeout) = (Duration::from_millis(50), Duration::from_secs(60));
+        let long_period = now..now + 2 * long_timeout;
+
+        let wait = wait_for_fresh_view(&mut newest, long_period.clone());
+        timeout(long_timeout, wait).await.unwrap();
+        assert!(!newest.has_changed().unwrap());
+
+        sender.send_replace(());
+        let mut wait = Box::pin(wait_for_fresh_view(&mut newest, long_period));
+        timeout(short_timeout, &mut wait).await.unwrap_err();
+        sender.send_replace(());
+        timeout(long_timeout, wait).await.unwrap();
+        assert!(newest.has_changed().unwrap());
+
+        let wait = wait_for_fresh_view(&mut newest, now..now);
+        timeout(long_timeout, wait).await.unwrap();
+        assert!(newest.has_changed().unwrap());
+    }
+
+    #[test]
+    fn end_pause_within_one_further_interval_and_max_interval() {
+        let (now, max_interval) = (Instant::now(), Duration::from_millis(250));
+        let list_pauses_ms = |subscriber_count| {
+            let mut pacer = Pacer::new(Duration::from_micros(150), max_interval, now);
+            [(); 2].map(|()| {
+                let pause = pacer.record_release(subscriber_count, Duration::ZERO, || [0; 2], now);
+                pause.start.as_millis()..pause.end.as_millis()
+            })
+        };
+        assert_eq!(list_pauses_ms(334), [0..50, 50..100]);
+        assert_eq!(list_pauses_ms(1000), [0..150, 150..250]);
+    }
 
     /// Returns the releases in the tenth second, with a new view every 10 ms.
     fn count_releases((subscriber_count, wait_percent, wake_delay_ms): (u32, u64, u64)) -> usize {
         let start = Instant::now();
-        let mut pacer = Pacer::new(Duration::from_millis(250), start);
+        let mut pacer = Pacer::new(Duration::from_micros(40), Duration::from_millis(250), start);
         let find_next = |time: &Instant| {
             let take_times = || [100_000, 1000 * wait_percent];
             let pause = pacer.record_release(
@@ -143,7 +202,7 @@ mod tests {
                 take_times,
                 *time,
             );
-            Some(*time + pause.max(Duration::from_millis(10)))
+            Some(*time + pause.start.max(Duration::from_millis(10)))
         };
         std::iter::successors(Some(start), find_next)
             .skip_while(|time| *time < start + Duration::from_secs(9))

@@ -92,6 +92,7 @@ impl Traces {
         if hosts.len() > 1 {
             correct_client_clocks(&mut requests);
         }
+        add_implied_deliveries(&mut subjects);
         let trace_view = |(subject, milestones): (Subject, Milestones)| {
             let (_, proposed_ms) = find_first(&milestones, Milestone::Proposed)?;
             matches!(subject, Subject::View(_)).then_some(ViewTrace {
@@ -102,6 +103,22 @@ impl Traces {
         Self {
             views: subjects.into_iter().filter_map(trace_view).collect(),
             requests,
+        }
+    }
+}
+
+/// A subscriber gets the changes of a view that was not released with the next view that is.
+fn add_implied_deliveries(subjects: &mut BTreeMap<Subject, Milestones>) {
+    let mut next_times_ms = BTreeMap::new();
+    for (subject, milestones) in subjects.iter_mut().rev() {
+        next_times_ms.extend(
+            milestones
+                .remove(&Milestone::Delivered)
+                .into_iter()
+                .flatten(),
+        );
+        if matches!(subject, Subject::View(_)) && !next_times_ms.is_empty() {
+            milestones.insert(Milestone::Delivered, next_times_ms.clone());
         }
     }
 }
@@ -126,6 +143,7 @@ mod tests {
     use std::time::Duration;
 
     use curlew_node::MilestoneRecord;
+    use curlew_types::Height;
 
     use super::super::observer::NodeObservation;
     use super::*;
@@ -146,6 +164,40 @@ mod tests {
             nodes: [(node, observation)].into(),
             ..HostObservation::default()
         }
+    }
+
+    #[test]
+    fn deliver_skipped_view_with_next_released_view() {
+        let deliveries: [&[(NodeIndex, f64)]; 4] =
+            [&[(0, 10.0)], &[], &[(0, 60.0), (1, 70.0)], &[]];
+        let mut subjects =
+            BTreeMap::from_iter((0..).zip(deliveries).map(|(sequence, times_ms)| {
+                let height = Height {
+                    sequence,
+                    ..Height::default()
+                };
+                let times_ms = times_ms.iter().copied().collect();
+                (
+                    Subject::View(height),
+                    Milestones::from([(Milestone::Delivered, times_ms)]),
+                )
+            }));
+        add_implied_deliveries(&mut subjects);
+        let list_times_ms = |milestones: &Milestones| {
+            Some(Vec::from_iter(
+                milestones.get(&Milestone::Delivered)?.values().copied(),
+            ))
+        };
+        let expected = [
+            Some(vec![10., 70.]),
+            Some(vec![60., 70.]),
+            Some(vec![60., 70.]),
+            None,
+        ];
+        assert_eq!(
+            Vec::from_iter(subjects.values().map(list_times_ms)),
+            expected
+        );
     }
 
     #[test]

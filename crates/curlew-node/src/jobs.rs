@@ -72,7 +72,12 @@ fn start_pool<T: Send + 'static>(
     for _ in 0..thread_count {
         let (jobs, inbox, run_job) = (jobs.clone(), inbox.clone(), run_job.clone());
         spawn_thread(name, move || {
-            lower_thread_priority(nice_increment);
+            if name == "verify" {
+                lower_thread_priority(curlew_server::read_switch!("X_VERIFY_NICE", 5) as i32);
+                curlew_server::set_scheduling(0, curlew_server::read_switch!("X_VERIFY_SLICE_US", 0));
+            } else {
+                lower_thread_priority(nice_increment);
+            }
             for job in jobs {
                 inbox.push_event(run_job(job));
             }

@@ -238,11 +238,15 @@ fn build_reader_runtime(
 ) -> io::Result<Runtime> {
     Builder::new_multi_thread()
         .thread_name("readers")
-        .worker_threads(thread_count)
+        .worker_threads(thread_count.min(crate::read_switch!("X_READER_THREADS", 99) as usize))
         // One more than bulk work may use, for the delta that current subscribers wait for.
         .max_blocking_threads(BULK_THREAD_COUNT + 1)
         .on_thread_start(move || {
-            lower_thread_priority(SERVER_NICE_INCREMENT);
+            lower_thread_priority(crate::read_switch!("X_READER_NICE", 5) as i32);
+            crate::set_scheduling(
+                crate::read_switch!("X_READER_POLICY", 0),
+                crate::read_switch!("X_READER_SLICE_US", 0),
+            );
             threads.add_current_thread();
         })
         .enable_all()

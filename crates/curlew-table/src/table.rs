@@ -153,6 +153,22 @@ impl Table {
         self.join_sorted(delta.iter_encoded())
     }
 
+    /// Returns the join, and the records of `delta` that this table does not dominate. Those equal the
+    /// join's [`Self::diff`] from this table, which would also read the siblings of each changed node.
+    pub fn join_and_reduce_delta(&self, delta: Delta) -> (Table, Delta) {
+        let (version, may_have_lost_record) =
+            join_records(self.version.as_ref(), delta.iter_encoded());
+        let version = version.or_else(|| self.version.clone());
+        if !may_have_lost_record {
+            return (Table { version }, delta);
+        }
+        let reduced = Delta::from_sorted(delta.iter_encoded().filter(|record| {
+            let older = self.get_root_node().find_record(&record.to_key());
+            older.is_none_or(|older| older.get_value() < record.get_value())
+        }));
+        (Table { version }, reduced)
+    }
+
     #[must_use]
     pub fn join_deltas(self, deltas: &[Delta]) -> Table {
         deltas
@@ -213,7 +229,7 @@ impl Table {
         &self,
         records: impl Iterator<Item = EncodedRecord<'a>>,
     ) -> Table {
-        let version = join_records(self.version.as_ref(), records);
+        let (version, _) = join_records(self.version.as_ref(), records);
         Table {
             version: version.or_else(|| self.version.clone()),
         }
@@ -296,16 +312,5 @@ impl fmt::Debug for Table {
             .field("root", &self.get_root())
             .field("record_count", &self.get_record_count())
             .finish()
-    }
-}
-
-impl Delta {
-    /// Returns the records that `table` does not dominate. That equals `table.join_delta(self).diff(table)`,
-    /// but reads only the nodes that the join reads, and none of their siblings.
-    pub fn remove_dominated(&self, table: &Table) -> Delta {
-        Delta::from_sorted(self.iter_encoded().filter(|record| {
-            let older = table.get_root_node().find_record(&record.to_key());
-            older.is_none_or(|older| older.get_value() < record.get_value())
-        }))
     }
 }

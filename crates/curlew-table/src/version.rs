@@ -136,6 +136,8 @@ pub(crate) struct Edit<'a> {
     replaced: Vec<Block>,
     /// Blocks that this edit has both allocated and replaced.
     discarded: Vec<Block>,
+    /// Unless this is set, every joined record has changed the trie.
+    pub may_have_lost_record: bool,
 }
 
 impl<'a> Edit<'a> {
@@ -151,6 +153,7 @@ impl<'a> Edit<'a> {
             allocator,
             replaced: Vec::new(),
             discarded: Vec::new(),
+            may_have_lost_record: false,
         }
     }
 
@@ -165,6 +168,7 @@ impl<'a> Edit<'a> {
     pub fn merge_edit(&mut self, part: Self) {
         self.replaced.extend(part.replaced);
         self.discarded.extend(part.discarded);
+        self.may_have_lost_record |= part.may_have_lost_record;
     }
 
     /// Records that the new trie lacks `block`, which stays readable until [`Self::finish`].

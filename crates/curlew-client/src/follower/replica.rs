@@ -177,11 +177,11 @@ impl Replica for TableReplica {
         let base = base.filter(|_| !is_transfer);
         let compute_table = move || {
             let delta = merge_deltas(&batch.deltas)?;
-            let mut joined = table.join_delta(&delta);
             // A matching root says nothing about records that lost the join, so they are not passed on.
-            let delta = base
-                .map(|_| delta.remove_dominated(&table))
-                .unwrap_or_default();
+            let (mut joined, delta) = match base {
+                Some(_) => table.join_and_reduce_delta(delta),
+                None => (table.join_delta(&delta), Delta::default()),
+            };
             if let Some(collection) = collection {
                 joined = joined.collect_records(&collection);
             }

@@ -256,6 +256,7 @@ impl<'a, 'edit, 'parent> GroupJoin<'a, 'edit, 'parent> {
                 && old.compare_keys(record).is_eq()
             {
                 if old.get_value() >= record.get_value() {
+                    self.edit.may_have_lost_record = true;
                     continue;
                 }
                 count_change -= Counts::from_record(old);
@@ -285,10 +286,12 @@ impl<'a, 'edit, 'parent> GroupJoin<'a, 'edit, 'parent> {
         if !task.old.is_empty() {
             let added = self.records[widen_range(&task.records)].to_vec();
             task.records.start = self.records.len() as u32;
+            let disjoint_count = task.old.get_record_count() + added.len();
             let added = added.iter().map(|keyed| keyed.record);
             let merged = merge_records(task.old.iter_leaf_records(), added);
             self.records.extend(merged.map(KeyedRecord::new));
             task.records.end = self.records.len() as u32;
+            self.edit.may_have_lost_record |= task.records.len() < disjoint_count;
             task.count_change -= task.old.get_counts();
             self.edit.replace_block(&task.old_block);
         }

@@ -29,11 +29,11 @@ static MAX_THREAD_COUNT: LazyLock<usize> =
     LazyLock::new(|| thread::available_parallelism().map_or(1, |count| count.get().min(2)));
 
 /// Joins `records`, which have strictly increasing keys, into `version`. Returns `None` if that dominates
-/// them.
+/// them, and whether it may dominate any of them.
 pub(crate) fn join_records<'a>(
     version: Option<&Arc<Version>>,
     records: impl Iterator<Item = EncodedRecord<'a>>,
-) -> Option<Arc<Version>> {
+) -> (Option<Arc<Version>>, bool) {
     let mut records = records.map(KeyedRecord::new).peekable();
     let mut edit = Edit::new(version, LocalPool::new());
     let mut root = None;
@@ -44,9 +44,11 @@ pub(crate) fn join_records<'a>(
             .unwrap_or(version.map_or(&Node::EMPTY, |version| version.get_root()));
         root = join_pass(old_root, records, &mut edit).or(root);
     }
+    let may_have_lost_record = edit.may_have_lost_record;
     // SAFETY: a node is the subject of one task of a pass, which replaces it exactly if its
     // result lacks it. Every changed result becomes a child of its parent task's result.
-    root.map(|root| unsafe { edit.finish(root) })
+    let version = root.map(|root| unsafe { edit.finish(root) });
+    (version, may_have_lost_record)
 }
 
 /// Returns `None` if `root` dominates `records`.

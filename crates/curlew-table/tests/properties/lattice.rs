@@ -117,8 +117,15 @@ proptest! {
     #[test]
     fn removing_dominated_records_equals_difference_of_join(records in vec(build_records_strategy(), 2)) {
         let table = Table::from_iter(records[0].clone());
-        let delta = Delta::from_iter(records[1].iter().chain(records[0].iter().step_by(2)).cloned());
-        prop_assert_eq!(delta.remove_dominated(&table), table.join_delta(&delta).diff(&table));
+        let winners = table.join_records(records[1].clone()).diff(&table);
+        let mixed = Delta::from_iter(records[1].iter().chain(records[0].iter().step_by(2)).cloned());
+        let add_loser = |record: &Record| winners.merge(&Delta::from_iter([record.clone()]));
+        for delta in records[0].iter().take(16).map(add_loser).chain([winners.clone(), mixed]) {
+            let expected = table.join_delta(&delta);
+            let (joined, reduced) = table.join_and_reduce_delta(delta);
+            prop_assert_eq!(joined.get_root(), expected.get_root());
+            prop_assert_eq!(reduced, expected.diff(&table));
+        }
     }
 
     #[test]

@@ -80,6 +80,10 @@ pub struct RelayConfig {
 /// Each view costs a pairing and two syncs (`journal/1481-a-relays-processor-time.md`).
 const MAX_VIEWS_PER_SECOND: usize = 33;
 
+fn read_variant(name: &str, default: usize) -> usize {
+    std::env::var(name).map_or(default, |text| text.parse().unwrap())
+}
+
 impl RelayConfig {
     /// Longer than a proposer change followed by a change of upstream.
     pub const DEFAULT_MAX_AGE: Duration = Duration::from_secs(5);
@@ -88,7 +92,8 @@ impl RelayConfig {
     pub fn new(connector: Connector, data_directory: impl Into<PathBuf>) -> Self {
         let region = connector.get_reader_region().map(String::from);
         let mut follower = FollowerConfig::new(connector);
-        follower.max_views_per_second = NonZeroUsize::new(MAX_VIEWS_PER_SECOND);
+        follower.max_views_per_second =
+            NonZeroUsize::new(read_variant("X_RATE", MAX_VIEWS_PER_SECOND));
         Self {
             region,
             follower,

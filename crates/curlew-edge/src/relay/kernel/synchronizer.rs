@@ -445,20 +445,36 @@ impl Synchronizer {
         };
         let (mut remainder, mut expected) = (table.iter_candidates(sweep.next_prefix), Vec::new());
         let mut unresolved = UnresolvedRoutes::new();
-        let routes = (remainder.by_ref().take(BATCH_SIZE)).filter_map(|(prefix, candidates)| {
-            let action = resolve_route(
-                prefix,
-                candidates,
-                &mut self.lists,
-                &mut unresolved,
-                &self.resolver,
-            )?;
-            self.control.find_override(prefix).is_none().then(|| {
-                expected.push(prefix);
-                (prefix, Some(action))
-            })
-        });
-        let mut written_count = self.routes.start_writes(routes)?;
+        let batch_size = crate::relay::read_variant("X_BATCH", BATCH_SIZE);
+        let sorted_count = crate::relay::read_variant("X_SORT", 0);
+        let mut routes =
+            (remainder.by_ref().take(batch_size)).filter_map(|(prefix, candidates)| {
+                let action = resolve_route(
+                    prefix,
+                    candidates,
+                    &mut self.lists,
+                    &mut unresolved,
+                    &self.resolver,
+                )?;
+                self.control.find_override(prefix).is_none().then(|| {
+                    expected.push(prefix);
+                    (prefix, Some(action))
+                })
+            });
+        let mut written_count = 0;
+        while let mut chunk = Vec::from_iter(routes.by_ref().take(sorted_count))
+            && !chunk.is_empty()
+        {
+            chunk.sort_by_key(|(_, route)| match route {
+                Some(RouteAction {
+                    action: Action::Object(id),
+                    ..
+                }) => *id,
+                _ => 0,
+            });
+            written_count += self.routes.start_writes(chunk)?;
+        }
+        written_count += self.routes.start_writes(routes)?;
 
         let next_prefix = remainder.next().map(|(prefix, _)| prefix);
         let end = next_prefix.map_or(Bound::Unbounded, Bound::Excluded);

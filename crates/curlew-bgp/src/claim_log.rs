@@ -1,6 +1,5 @@
 //! The file `imported`: each frame holds the [`Record`]s of one sync, and the last record of a prefix counts.
 
-use std::collections::BTreeSet;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -11,7 +10,7 @@ use curlew_table::{Prefix, Route};
 use curlew_types::frame::FileFormat;
 use tokio::time::Instant;
 
-use crate::claims::{Claim, Claims};
+use crate::claims::{Claim, Claims, PrefixSet};
 use crate::retry::STORE_RETRY_INTERVAL;
 
 const FORMAT: FileFormat = FileFormat {
@@ -78,7 +77,7 @@ impl ClaimLog {
         result
     }
 
-    fn write_records(&mut self, prefixes: &BTreeSet<Prefix>, claims: &Claims) -> io::Result<()> {
+    fn write_records(&mut self, prefixes: &PrefixSet, claims: &Claims) -> io::Result<()> {
         let Some(mut log) = self.log.take().filter(SegmentLog::is_intact) else {
             return self.write_snapshot(claims);
         };

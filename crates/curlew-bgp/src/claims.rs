@@ -9,6 +9,8 @@ use std::ops::Range;
 use curlew_client::VersionTag;
 use curlew_table::{Entry, OriginId, Prefix, Route};
 use curlew_types::{View, encode_borsh};
+use foldhash::fast::RandomState;
+use indexmap::{IndexMap, IndexSet};
 
 /// Most routes in [`Claim::earlier`].
 const MAX_EARLIER_ROUTE_COUNT: usize = 9;
@@ -201,18 +203,28 @@ impl Claim {
     }
 }
 
+/// Returns the epoch and version of a prefix for which `view` holds `entry`.
+pub fn get_rank(view: &View, entry: Option<&Entry>) -> (u64, u64) {
+    entry.map_or((view.get_height().epoch, 0), |entry| {
+        (entry.epoch, entry.version)
+    })
+}
+
 /// Returns the bit of `route` in each word of [`Claim::oldest_routes`].
 fn compute_filter_bits(route: &Route) -> [u64; 4] {
     (crc32fast::hash(&encode_borsh(route)).to_le_bytes()).map(|byte| 1 << (byte % 64))
 }
 
+pub type PrefixSet = IndexSet<Prefix, RandomState>;
+
 /// The importer writes the claims, and the exporter reads them.
 #[derive(Default)]
 pub struct Claims {
-    by_prefix: BTreeMap<Prefix, Claim>,
+    /// Dense, and in the order of the import, so a pass reads the claims sequentially.
+    by_prefix: IndexMap<Prefix, Claim, RandomState>,
     /// The peer's routes that yield to another writer's. The table does not show them to a drain.
     overridden_routes: BTreeMap<Prefix, Route>,
-    unsaved_prefixes: BTreeSet<Prefix>,
+    unsaved_prefixes: PrefixSet,
     /// The prefixes whose claim has changed, while an exporter runs.
     pub changed_prefixes: Option<BTreeSet<Prefix>>,
     /// The operator as which the gateway now signs.
@@ -246,7 +258,7 @@ impl Claims {
 
     pub fn set_claim(&mut self, prefix: Prefix, claim: Claim) {
         let is_changed = if claim == Claim::default() {
-            self.by_prefix.remove(&prefix).is_some()
+            self.by_prefix.swap_remove(&prefix).is_some()
         } else {
             let stored = self.by_prefix.entry(prefix).or_default();
             std::mem::replace(stored, claim) != *stored
@@ -280,15 +292,12 @@ impl Claims {
         self.by_prefix.len() + self.overridden_routes.len()
     }
 
-    pub fn take_unsaved_prefixes(&mut self) -> BTreeSet<Prefix> {
+    pub fn take_unsaved_prefixes(&mut self) -> PrefixSet {
         std::mem::take(&mut self.unsaved_prefixes)
     }
 
     /// Returns the claim and the overridden route of each of `prefixes`.
-    pub fn list_records(
-        &self,
-        prefixes: &BTreeSet<Prefix>,
-    ) -> Vec<(Prefix, &Claim, Option<&Route>)> {
+    pub fn list_records(&self, prefixes: &PrefixSet) -> Vec<(Prefix, &Claim, Option<&Route>)> {
         let get_record = |&prefix| {
             (
                 prefix,
@@ -299,14 +308,10 @@ impl Claims {
         prefixes.iter().map(get_record).collect()
     }
 
-    /// Sets a claim that follows from `view`, with the rank of the prefix in it.
-    pub fn update_claim(&mut self, prefix: Prefix, mut claim: Claim, view: &View) {
+    /// Sets a claim that follows from a view, in which the prefix has `rank` ([`get_rank`]).
+    pub fn update_claim(&mut self, prefix: Prefix, mut claim: Claim, rank: (u64, u64)) {
         let lacks_rank = claim.highest_rank == (0, 0) && claim != Claim::default();
         if lacks_rank || claim != *self.get_claim(&prefix) {
-            let rank = (view.get_table().get_entry(&prefix))
-                .map_or((view.get_height().epoch, 0), |entry| {
-                    (entry.epoch, entry.version)
-                });
             claim.highest_rank = claim.highest_rank.max(rank);
             self.set_claim(prefix, claim);
         }

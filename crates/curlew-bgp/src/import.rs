@@ -11,11 +11,15 @@ use tokio::task::block_in_place;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until};
 
 use crate::claim_log::ClaimLog;
-use crate::claims::{Claim, Claims};
+use crate::claims::{Claim, Claims, get_rank};
 use crate::ownership::{Action, select_action};
 use crate::rib::Announcement;
 use crate::state::SharedState;
 use crate::submissions::{PASS_INTERVAL, REPORT_INTERVAL, Submissions, get_kind};
+
+/// Most prefixes that share one sync of the claims. The pipeline sends their requests before the
+/// next ones are planned, so the nodes and the importer work concurrently.
+const MAX_STEP_PREFIX_COUNT: usize = 32_000;
 
 pub struct Importer {
     state: SharedState,
@@ -107,21 +111,22 @@ impl Importer {
                 claims.update_claim(
                     prefix,
                     claim.with_override(None, &entry, operator_id),
-                    &view,
+                    get_rank(&view, Some(&entry)),
                 );
             }
             self.submissions.changed_prefixes.insert(prefix);
         }
         for (prefix, route) in self.submissions.take_certified_changes() {
             let entry = view.get_table().get_entry(&prefix);
+            let rank = get_rank(&view, entry.as_ref());
             let claim = claims
                 .get_claim(&prefix)
                 .with_receipt(route, entry, operator_id);
-            claims.update_claim(prefix, claim, &view);
+            claims.update_claim(prefix, claim, rank);
         }
     }
 
-    /// Fills the pipeline's window.
+    /// Adds up to `MAX_STEP_PREFIX_COUNT` changes to the pipeline's window.
     fn submit_changes(&mut self, now: Instant) -> Result<()> {
         if !self.submissions.pipeline.has_capacity() {
             return Ok(());
@@ -131,8 +136,10 @@ impl Importer {
         let check_change = self.submissions.get_writer().build_policy_check()?;
         let is_permitted = |prefix, route: Option<&Route>| check_change(prefix, route).is_ok();
         if self.pass.is_empty() && self.next_pass_at <= now {
-            let mut prefixes = self.state.rib.take_changed_prefixes();
-            prefixes.append(&mut self.submissions.changed_prefixes);
+            let mut prefixes = Vec::from_iter(self.state.rib.take_changed_prefixes());
+            prefixes.extend(std::mem::take(&mut self.submissions.changed_prefixes));
+            prefixes.sort_unstable();
+            prefixes.dedup();
             let mut pass: Vec<_> = (prefixes.into_iter())
                 .filter_map(|prefix| self.plan_change(prefix, claims, &is_permitted))
                 .map(|change| (get_kind(&change), change.prefix))
@@ -140,12 +147,12 @@ impl Importer {
             pass.sort_by_key(|(kind, _)| *kind);
             self.pass = pass.into_iter().map(|(_, prefix)| prefix).collect();
         }
-        while !self.pass.is_empty() && self.submissions.pipeline.has_capacity() {
+        if !self.pass.is_empty() {
             self.next_pass_at = now + PASS_INTERVAL;
-            // All requests of the window share one sync of the claims.
             let batch_size = self.submissions.pipeline.get_max_batch_size();
-            let prefix_count =
-                (self.pass.len()).min(batch_size * self.submissions.pipeline.count_free_batches());
+            let prefix_count = (self.pass.len())
+                .min(batch_size * self.submissions.pipeline.count_free_batches())
+                .min(MAX_STEP_PREFIX_COUNT);
             let mut changes: Vec<_> = (Vec::from_iter(self.pass.drain(..prefix_count)).into_iter())
                 .filter_map(|prefix| self.plan_change(prefix, claims, &is_permitted))
                 .collect();
@@ -226,19 +233,20 @@ impl Importer {
         claims.set_overridden_route(prefix, announced.filter(|_| action == Action::Yield));
         let claim = claims.get_claim(&prefix);
         let (view, writer) = (&self.submissions.view, self.submissions.get_writer());
+        let rank = get_rank(view, current.as_ref());
         match action {
             Action::Keep | Action::Yield => {
                 self.overridden_prefixes.extend(announced.map(|_| prefix));
                 claims.update_claim(
                     prefix,
                     claim.with_override(announced, &current?, operator_id),
-                    view,
+                    rank,
                 );
             }
             Action::Adopt(route) => {
-                claims.update_claim(prefix, claim.with_certified(route, operator_id), view)
+                claims.update_claim(prefix, claim.with_certified(route, operator_id), rank)
             }
-            Action::Release => claims.update_claim(prefix, claim.with_withdrawal(), view),
+            Action::Release => claims.update_claim(prefix, claim.with_withdrawal(), rank),
             // A tombstone would take an entry, and cancel no recorded request. Until the refused
             // requests expire, the claim covers one that a node has admitted nevertheless.
             Action::Submit(None) if current.is_none() && !writer.has_undecided_update(&prefix) => {
@@ -248,7 +256,7 @@ impl Importer {
                 {
                     claims.set_claim(prefix, claim.with_expired_requests());
                 } else {
-                    claims.update_claim(prefix, claim.clone(), view);
+                    claims.update_claim(prefix, claim.clone(), rank);
                     self.abandoned_prefixes.insert(prefix);
                 }
             }
@@ -266,6 +274,7 @@ impl Importer {
         let previous = claims.get_claim(&change.prefix).clone();
         let mut claim = previous.clone();
         if !claim.submitted.contains(&change.route) {
+            claim.submitted.reserve_exact(1);
             claim.submitted.push(change.route.clone());
             if claim.certified.is_none() {
                 claim.operator_id.get_or_insert(self.get_operator_id());
@@ -277,7 +286,8 @@ impl Importer {
                 .highest_rank
                 .max((self.submissions.view.get_height().epoch, 0));
         }
-        claims.update_claim(change.prefix, claim, &self.submissions.view);
+        let rank = get_rank(&self.submissions.view, change.current.as_ref());
+        claims.update_claim(change.prefix, claim, rank);
         previous
     }
 

@@ -3,7 +3,7 @@
 //! Queues hold prefixes, not changes. A prefix is compared when a request has room for it, and
 //! again after that request, so only its newest route is ever signed.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,6 +14,7 @@ use curlew_client::{
 };
 use curlew_table::{Entry, Prefix, Route};
 use curlew_types::{Height, View};
+use foldhash::HashSet;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
@@ -69,7 +70,7 @@ impl Submissions {
             pipeline: Pipeline::new(writer),
             view: state.views.borrow().clone(),
             changed_prefixes: BTreeSet::new(),
-            in_flight_prefixes: HashSet::new(),
+            in_flight_prefixes: HashSet::default(),
             refused_prefixes: BTreeSet::new(),
             rejected_prefixes: BTreeSet::new(),
             receipts: Vec::new(),

@@ -10,7 +10,7 @@ use curlew_client::VersionTag;
 use curlew_table::{Entry, OriginId, Prefix, Route};
 use curlew_types::{View, encode_borsh};
 use foldhash::fast::RandomState;
-use indexmap::{IndexMap, IndexSet};
+use indexmap::IndexSet;
 
 /// Most routes in [`Claim::earlier`].
 const MAX_EARLIER_ROUTE_COUNT: usize = 9;
@@ -220,8 +220,7 @@ pub type PrefixSet = IndexSet<Prefix, RandomState>;
 /// The importer writes the claims, and the exporter reads them.
 #[derive(Default)]
 pub struct Claims {
-    /// Dense, and in the order of the import, so a pass reads the claims sequentially.
-    by_prefix: IndexMap<Prefix, Claim, RandomState>,
+    by_prefix: BTreeMap<Prefix, Claim>,
     /// The peer's routes that yield to another writer's. The table does not show them to a drain.
     overridden_routes: BTreeMap<Prefix, Route>,
     unsaved_prefixes: PrefixSet,
@@ -258,7 +257,7 @@ impl Claims {
 
     pub fn set_claim(&mut self, prefix: Prefix, claim: Claim) {
         let is_changed = if claim == Claim::default() {
-            self.by_prefix.swap_remove(&prefix).is_some()
+            self.by_prefix.remove(&prefix).is_some()
         } else {
             let stored = self.by_prefix.entry(prefix).or_default();
             std::mem::replace(stored, claim) != *stored

@@ -1,10 +1,9 @@
 //! What the peer announces: the newest route of each prefix, however far the cluster lags.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use curlew_client::RouteChange;
 use curlew_table::{Prefix, Route};
-use foldhash::HashSet;
-use foldhash::fast::RandomState;
-use indexmap::IndexMap;
 use netgauze_iana::address_family::AddressType;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -23,8 +22,8 @@ pub enum Announcement {
 
 #[derive(Default)]
 struct State {
-    announcements: IndexMap<Prefix, Announcement, RandomState>,
-    changed_prefixes: HashSet<Prefix>,
+    announcements: BTreeMap<Prefix, Announcement>,
+    changed_prefixes: BTreeSet<Prefix>,
     session_count: u64,
     /// The families whose initial routes may still arrive. `None` without a session.
     incomplete_families: Option<Vec<AddressType>>,
@@ -71,7 +70,7 @@ impl Rib {
                     let announcement = Announcement::Current(route);
                     state.announcements.insert(prefix, announcement.clone()) != Some(announcement)
                 }
-                None => state.announcements.swap_remove(&prefix).is_some(),
+                None => state.announcements.remove(&prefix).is_some(),
             };
             if is_change {
                 state.changed_prefixes.insert(prefix);
@@ -143,7 +142,7 @@ impl Rib {
         (state.announcements.len(), state.changed_prefixes.len())
     }
 
-    pub fn take_changed_prefixes(&self) -> HashSet<Prefix> {
+    pub fn take_changed_prefixes(&self) -> BTreeSet<Prefix> {
         std::mem::take(&mut self.state.lock().changed_prefixes)
     }
 

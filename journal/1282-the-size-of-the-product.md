@@ -34,7 +34,7 @@ It removed 14 lines. [1522](1522-what-a-smaller-product-would-lose.md) lists wha
 | --- | --- |
 | Equal runs of six or more lines in the product, outside tests | Derive lists, signatures, and one call with the same arguments. No logic. |
 | Public items that the product never names | 26, all with callers in tests, benchmarks or the manual's examples. Two that only wrapped another function for a test are deleted. |
-| The compiler, with about 1,000 methods, constants and fields narrowed to their crate. It did not reach the node and the command line. | No dead code |
+| The compiler, with about 1,000 methods, constants and fields narrowed to their crate | No dead code |
 | Unused dependencies | Two, deleted |
 | 200 variants of route files, a client's configuration and a cluster file, as editors and spreadsheets save them | None is misread. Each refusal names its cause. |
 

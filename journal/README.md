@@ -197,6 +197,7 @@ Every reader, reviewer and tester that an entry mentions is a model.
 | [1460](1460-copies-in-a-stall.md) | Clients amplified a stall | In use |
 | [1462](1462-the-harness-at-peak.md) | What the harness's 6.4 cores do | Measurement |
 | [1244](1244-a-fixed-end-of-the-backlog.md) | A fixed end of the backlog | In use |
+| [1610](1610-the-order-of-requests-after-an-outage.md) | The order of requests after an outage | In use |
 | [1242](1242-the-python-client-on-an-idle-host.md) | The Python client on an idle host | In use |
 | [1241](1241-a-faster-signer.md) | A faster signer, and what a request still costs its client | In use |
 | [1140](1140-python-binds-the-rust-client.md) | The Python client binds the Rust one | In use |

@@ -544,6 +544,7 @@ Labels such as K55 or S14 are the names by which the entries refer to bugs.
 | [722](722-second-transfer-after-the-first.md) | A transfer that started again after its end (F46) | Fixed |
 | [824](824-a-write-does-not-follow-removed-nodes.md) | A write did not follow removed nodes | Fixed |
 | [901](901-requests-stayed-in-an-ended-epoch.md) | Requests stayed on the streams of an ended epoch | Open |
+| [1632](1632-an-expired-withdrawal-without-a-tombstone.md) | An expired withdrawal left no tombstone | Fixed |
 | [941](941-an-export-over-a-slow-link.md) | An export over a slow link exits with 4 | Fixed |
 
 ### The Python client

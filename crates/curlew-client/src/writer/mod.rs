@@ -284,6 +284,13 @@ impl Writer {
             let signed_at = write.attempt.request.is_none().then(Instant::now);
             let commit = match self.submit_pending_changes(write, deadline.take()).await {
                 Err(Error::Refused(_)) if self.renew_ranks(&assigner, write).await? => continue,
+                // An expired withdrawal of an absent prefix has no tombstone, which it needs if an
+                // earlier announcement is renewed.
+                Ok(commit)
+                    if commit.receipts.is_empty() && self.renew_ranks(&assigner, write).await? =>
+                {
+                    continue;
+                }
                 // The receipt of an earlier signature stands.
                 Err(error) if error.is_refusal() => {
                     return write.attempt.commit.take().ok_or(error);

@@ -68,3 +68,28 @@ async fn report_unavailable_while_only_f_nodes_state_age_of_collection() {
     mock.set_behavior(0..16, Behavior::Honest);
     assert_eq!(submit_write(&writer, &mut write).await.unwrap(), 2);
 }
+
+/// Returns the epochs of the receipts of a withdrawal that is signed for epoch 1, after a collection.
+async fn withdraw_across_collection(epoch_start: Instant) -> Vec<u64> {
+    let mock = MockCluster::start().await;
+    let key = mock.generated.operator_keys[0].clone();
+    let writer = Writer::open(mock.open_client(), key).unwrap();
+    let change = PlannedChange::new(get_prefix(), None, None);
+    writer.synchronize(change.issued_at).await.unwrap();
+    mock.change_epoch(true);
+    mock.set_epoch_start(0..16, epoch_start);
+    let mut write = Write::new(vec![change], VersionPolicy::Timestamp);
+    let receipts = writer
+        .submit_write(&mut write, None)
+        .await
+        .unwrap()
+        .receipts;
+    Vec::from_iter(receipts.iter().map(|receipt| receipt.request.get_epoch()))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn renew_expired_withdrawal_of_absent_prefix_if_issued_after_collection() {
+    let (early, late) = build_starts();
+    assert_eq!(withdraw_across_collection(early).await, [2]);
+    assert!(withdraw_across_collection(late).await.is_empty());
+}

@@ -303,6 +303,7 @@ Every reader, reviewer and tester that an entry mentions is a model.
 | [1165](1165-failover-and-load-at-full-size.md) | Failover and load at full size | Measurement |
 | [1166](1166-the-cost-of-lanes-at-full-size.md) | Why a healthy cluster collapsed at full size | In use |
 | [1167](1167-the-long-run-at-full-size.md) | Faults at full size, and a power loss | Measurement |
+| [1169](1169-the-final-figures-at-full-size.md) | The final figures at full size | Measurement |
 
 ## Simulator, testnet and replay
 

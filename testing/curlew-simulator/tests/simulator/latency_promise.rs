@@ -304,3 +304,39 @@ fn keep_latency_promise_with_half_of_the_needed_cores() {
     let arguments = "half-cores --nodes 8 --rate 4000 --cores 0.6 --fault-at-s 2";
     check_recovery_then_promise(arguments, 7 + RECOVERY_S);
 }
+
+/// The steal time of the worst machine in the measurements on busy hosts.
+const BUSY_HOSTS: &str = "--steal-percent 38";
+
+#[test]
+#[should_panic(expected = "P5 is violated")]
+fn keep_latency_promise_under_withholding_proposer_at_peak() {
+    let arguments = format!("withhold --nodes 16 {BUSY_HOSTS} --fault-at-s 1 --duration-s 5");
+    assert_promise(&simulate_load(&arguments).unwrap());
+}
+
+#[test]
+#[should_panic(expected = "P5 is violated")]
+fn keep_latency_promise_behind_backlog_of_restart_on_busy_hosts() {
+    let load = "--nodes 8 --rate 4000 --cores 0.6 --fault-at-s 2 --duration-s 12";
+    let arguments = format!("kill-all --retry-without-quorum {load} {BUSY_HOSTS}");
+    assert_promise(&simulate_load(&arguments).unwrap());
+}
+
+#[test]
+#[should_panic(expected = "P5 is violated")]
+fn keep_latency_promise_through_epoch_change_on_busy_hosts() {
+    let load = "--nodes 16 --cores 1.2 --fault-at-s 1 --duration-s 5";
+    assert_promise(&simulate_load(&format!("epoch {load} {BUSY_HOSTS}")).unwrap());
+}
+
+/// A fifth of the peak load and of the rewrite. The peak load alone fits the links.
+#[test]
+#[should_panic(expected = "P5 is violated")]
+fn keep_latency_promise_beside_rewrite_on_full_links() {
+    let load = "--nodes 16 --rate 4000 --region-mbit-s 4 --fault-at-s 1 --duration-s 8";
+    let healthy = simulate_load(&format!("healthy {load}")).unwrap();
+    assert_recovery(&healthy, 0);
+    let rewrite = "--rewrite-rate 40000 --rewrite-count 400000";
+    assert_promise(&simulate_load(&format!("bulk {load} {rewrite}")).unwrap());
+}

@@ -51,3 +51,20 @@ Creating the routes took Linux 8.4 s against 6.4 s. Of that difference, 0.4 s is
 
 Larger batches won five of six pairs, but by less than the spread. They apply only until the first view is installed, since a failover waits for the batch.
 **Wrong guess:** that sorting by group would save the misses on the groups. It showed no gain.
+
+## On an idle machine
+
+Three runs of `4001e764` on 32 EPYC cores, with 0 to 0.6% steal. The earlier figures are those of 1481 and [1302](1302-kernel-routes-from-deltas.md), not of alternating runs.
+
+| | Before | After | Target |
+| --- | --- | --- | --- |
+| A relay's cores, in a tree of three | 0.185 to 0.196 | 0.137 to 0.147 | 0.15 |
+| With a kernel table | 0.461 to 0.475 | 0.545; 0.521; 0.372: a miss | 0.35 |
+| The first load with updates, of the bare loop's rate | 47; 60; 75% | 43; 85; 52%: a miss | 80% |
+| The first load alone | Not measured | 75; 55; 65%: a miss | 80% |
+| From a view at the node to the kernel, p99 | Not measured as a whole | 52 to 61 ms | 100 ms |
+
+So **neither kernel row shows a gain**, and the larger batches are unproven. The cores were measured beside another kernel benchmark, and were lowest in the one run without steal.
+The 85% is due to a slow bare loop. What stands in the way of the load is Linux's time per route: at 8.4 s against 6.4 s, a sender that never waits would reach 76%.
+
+The timeouts of 1481 did not recur with each namespace kept alive by a bind mount. On the shared machine, a command in a new namespace waited 10 s just after one with 2 million routes had ended.

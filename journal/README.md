@@ -61,6 +61,7 @@ Every reader, reviewer and tester that an entry mentions is a model.
 | [1421](1421-a-term-change-repeats-no-join.md) | A term change repeats no join | In use |
 | [1422](1422-faulty-successors-and-a-lost-standby.md) | Faulty successors, and a standby that stays down | In use |
 | [1423](1423-mutations-and-model-check-with-lanes.md) | The mutations and the model check with lanes | In use |
+| [1611](1611-mutations-model-check-and-seeds.md) | The mutations, the model check and the seeds at `4001e764` | Measurement |
 | [1201](1201-no-window-for-forwards.md) | No window for forwards | Partly replaced by [1166](1166-the-cost-of-lanes-at-full-size.md), [1400](1400-windows-from-the-service-rate.md) |
 
 ## Overload and admission

@@ -85,3 +85,10 @@ fn repeat_same_events_for_same_seed() -> Result<()> {
 fn admit_node_that_completes_fence_in_event_of_adoption() -> Result<()> {
     run_seed(11316, SeedOptions::default()).map(drop)
 }
+
+/// Some nodes enter the planned first term of an epoch, and others elect a term with the same number.
+#[test]
+#[should_panic(expected = "blame: honest node")]
+fn ban_no_honest_proposer_when_planned_term_is_also_elected() {
+    run_seed(48118, SeedOptions::default()).unwrap();
+}

@@ -59,6 +59,7 @@ The windows of these runs begin every 10 s, and the fault at second 8 splits its
 | Bulk on links of 40 Mbit/s | **A collapse:** 17 term changes from second 6 to 30. The rewrite's client had not ended 39 s after the trace, so there is no report. Release 0.4.0 had 12 changes in 27 s. |
 
 The emulation divides a link equally among its busy machines, so the proposer's may get 8 Mbit/s of the 17 that Peak needs. The simulator's links are one queue, and passed this case on 32 nodes (entry 1400). We did not separate those.
+With a fifth of both loads on 16 simulated nodes, links of 5 Mbit/s keep the promise and links of 4 do not, although they carry that load without the rewrite. The expected-failure test uses the latter.
 
 ## The long run
 

@@ -325,6 +325,16 @@ fn keep_latency_promise_behind_backlog_of_restart_on_busy_hosts() {
 
 #[test]
 #[should_panic(expected = "P5 is violated")]
+fn keep_latency_promise_behind_backlog_of_heal_on_busy_hosts() {
+    let load =
+        format!("--nodes 8 --rate 4000 --cores 0.5 {BUSY_HOSTS} --fault-at-s 1 --duration-s 12");
+    assert_recovery(&simulate_load(&format!("healthy {load}")).unwrap(), 0);
+    let arguments = format!("partition-half --retry-without-quorum --fault-duration-s 7 {load}");
+    assert_promise(&simulate_load(&arguments).unwrap());
+}
+
+#[test]
+#[should_panic(expected = "P5 is violated")]
 fn keep_latency_promise_through_epoch_change_on_busy_hosts() {
     let load = "--nodes 16 --cores 1.2 --fault-at-s 1 --duration-s 5";
     assert_promise(&simulate_load(&format!("epoch {load} {BUSY_HOSTS}")).unwrap());

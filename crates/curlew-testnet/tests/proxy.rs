@@ -226,27 +226,42 @@ fn echo_more_than_window_to_slow_reader() {
     let fixture = Fixture::new();
     let payload: Vec<u8> = (0..8_000_000u32).flat_map(u32::to_le_bytes).collect();
     let client = fixture.connect_client();
-    let mut echoed = Vec::new();
+    let mut echoed = vec![0; payload.len()];
     std::thread::scope(|scope| {
         scope.spawn(|| {
             let (server, _) = fixture.listener.accept().unwrap();
             std::io::copy(&mut &server, &mut &server).unwrap();
         });
-        scope.spawn(|| {
-            (&client).write_all(&payload).unwrap();
-            client.shutdown(Shutdown::Write).unwrap();
-        });
+        scope.spawn(|| (&client).write_all(&payload).unwrap());
         std::thread::sleep(20 * DELAY);
-        (&client).read_to_end(&mut echoed).unwrap();
+        (&client).read_exact(&mut echoed).unwrap();
+        client.shutdown(Shutdown::Write).unwrap();
     });
-    assert!(
-        echoed == payload,
-        "echoed {} of {} bytes",
-        echoed.len(),
-        payload.len()
-    );
+    assert!(echoed == payload, "echoed differs from payload");
     let counters = fixture.wait_until(|counters| counters.open_connection_count == 0);
     assert_eq!(counters.client_wide_area_bytes, 64_000_000);
+}
+
+#[test]
+fn release_client_descriptor_during_cut_and_deliver_its_data_after_heal() {
+    let fixture = Fixture::new();
+    let mut client = fixture.connect_client();
+    client.write_all(&[1]).unwrap();
+    let (mut server, _) = fixture.listener.accept().unwrap();
+    assert_eq!(read_byte(&server, TIMEOUT), Ok(1));
+    server.write_all(&[2]).unwrap();
+    assert_eq!(read_byte(&client, TIMEOUT), Ok(2));
+
+    fixture.apply_fault(json!({"action": "cut_link", "regions": [0, 1]}));
+    client.write_all(&[3]).unwrap();
+    client.shutdown(Shutdown::Write).unwrap();
+    assert_eq!(read_byte(&client, TIMEOUT), Err(ErrorKind::UnexpectedEof));
+    assert_eq!(read_byte(&server, 10 * DELAY), Err(ErrorKind::WouldBlock));
+
+    fixture.apply_fault(json!({"action": "heal"}));
+    assert_eq!(read_byte(&server, TIMEOUT), Ok(3));
+    assert_eq!(read_byte(&server, TIMEOUT), Err(ErrorKind::UnexpectedEof));
+    fixture.wait_until(|counters| counters.open_connection_count == 0);
 }
 
 #[test]

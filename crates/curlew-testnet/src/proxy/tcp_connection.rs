@@ -1,9 +1,12 @@
 //! One proxied TCP connection: a handshake of one round trip, then a delay line per direction.
+//!
+//! A client cannot half-close it: the end of its stream releases its descriptor at once, and that of
+//! the node on delivery. Otherwise cuts and paused nodes would accumulate descriptors.
 
 use std::collections::VecDeque;
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpStream};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use nix::errno::Errno;
 use nix::sys::epoll::EpollFlags;
@@ -19,9 +22,6 @@ const WINDOW_BYTES: usize = 4 << 20;
 pub(super) const MAX_SEGMENT_BYTES: usize = 256 << 10;
 /// Added to a connection's token for its socket to the node.
 pub(super) const SERVER_TOKEN_FLAG: u64 = 1 << 62;
-/// A connection whose node has never answered is dropped this long after its client has closed it.
-/// Otherwise the attempts to reach a paused node would accumulate descriptors.
-const UNANSWERED_CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(super) struct Environment<'a> {
     pub network: &'a Network,
@@ -56,18 +56,21 @@ impl DelayLine {
     /// Moves data from `source` to `destination`, and returns the number of bytes delivered.
     fn forward_data(
         &mut self,
-        source: &TcpStream,
+        source: Option<&TcpStream>,
         destination: &TcpStream,
         link: &Link,
         read_buffer: &mut [u8],
         counters: &mut ShardCounters,
     ) -> usize {
         let was_cut = std::mem::replace(&mut self.was_cut, link.is_cut);
-        if link.is_cut {
-            return 0;
-        }
         let now = Instant::now();
         let due_time = now + link.get_delay();
+        if link.is_cut {
+            while let Some(source) = source.filter(|_| self.is_source_closing && self.can_read()) {
+                self.read_segment(source, read_buffer, due_time);
+            }
+            return 0;
+        }
         if was_cut {
             // What was in flight has been lost, and is retransmitted now.
             self.segments
@@ -75,7 +78,7 @@ impl DelayLine {
                 .for_each(|segment| segment.due_time = due_time);
         }
         let delivered_bytes = self.write_due_segments(destination, now, counters);
-        if self.can_read() {
+        if let Some(source) = source.filter(|_| self.can_read()) {
             self.read_segment(source, read_buffer, due_time);
         }
         delivered_bytes
@@ -175,16 +178,14 @@ enum State {
 }
 
 pub(super) struct Connection {
-    client: TcpStream,
+    /// `None` once the client has closed it.
+    client: Option<TcpStream>,
     client_region: usize,
     node: u16,
     token: u64,
     state: State,
     to_server: DelayLine,
     to_client: DelayLine,
-    has_server_answered: bool,
-    /// Set once the end of the client's stream has reached a node that has not answered.
-    close_time: Option<Instant>,
 }
 
 fn register_stream(stream: &TcpStream, token: u64, poller: &Poller) -> io::Result<()> {
@@ -205,15 +206,13 @@ impl Connection {
         client.set_nonblocking(true)?;
         register_stream(&client, token, poller)?;
         Ok(Self {
-            client,
+            client: Some(client),
             client_region,
             node,
             token,
             state: State::Handshake { end_time: None },
             to_server: DelayLine::default(),
             to_client: DelayLine::default(),
-            has_server_answered: false,
-            close_time: None,
         })
     }
 
@@ -229,7 +228,6 @@ impl Connection {
             &mut self.to_server
         };
         line.is_readable |= !(flags - EpollFlags::EPOLLOUT).is_empty();
-        self.has_server_answered |= is_server_event && line.is_readable;
         line.is_source_closing |= !(flags - EpollFlags::EPOLLOUT - EpollFlags::EPOLLIN).is_empty();
     }
 
@@ -264,32 +262,18 @@ impl Connection {
         let State::Established { server } = &self.state else {
             return None;
         };
-        let delivered_bytes = self.to_server.forward_data(
-            &self.client,
-            server,
-            uplink,
-            environment.read_buffer,
-            counters,
-        ) + self.to_client.forward_data(
-            server,
-            &self.client,
-            downlink,
-            environment.read_buffer,
-            counters,
-        );
+        let (client, buffer) = (self.client.as_ref(), &mut *environment.read_buffer);
+        let mut delivered_bytes =
+            (self.to_server).forward_data(client, server, uplink, buffer, counters);
+        if self.to_server.is_source_closed {
+            (self.client, self.to_client.is_finished) = (None, true);
+        }
+        if let Some(client) = &self.client {
+            delivered_bytes +=
+                (self.to_client).forward_data(Some(server), client, downlink, buffer, counters);
+        }
         if node_region != self.client_region {
             counters.totals.client_wide_area_bytes += delivered_bytes as u64;
-        }
-        if self.to_server.is_finished && !self.has_server_answered {
-            let now = Instant::now();
-            if now
-                >= *self
-                    .close_time
-                    .get_or_insert(now + UNANSWERED_CLOSE_TIMEOUT)
-            {
-                self.state = State::Refused;
-            }
-            return self.close_time;
         }
         [&self.to_server, &self.to_client]
             .into_iter()

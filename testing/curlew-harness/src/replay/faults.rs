@@ -5,13 +5,17 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
+use curlew_client::proto::node_status::State;
 use curlew_simulator::byzantine::{AttackConfig, Behavior};
 use curlew_testnet::{Fault, Testnet};
 use curlew_types::{NodeIndex, NodeSet};
+use futures::future::join_all;
 use serde_json::{Value, json};
+use tokio::time::timeout;
 
 use super::actions::{Action, ScheduledAction, resolve_fault};
 use super::epoch_change::{change_epoch, collect_tombstones};
+use super::outcomes::RETRY_TIMEOUT;
 use super::selectors::{NodeSelector, Selection};
 use super::terms::{Term, predict_successor};
 use super::timeline::Timeline;
@@ -22,6 +26,7 @@ use crate::faulty_node::write_attack_config;
 const PROPOSER_POLL_INTERVAL: Duration = Duration::from_millis(4);
 /// After this long, `next_proposer` selects the faulty proposer that has kept its term.
 const NEXT_PROPOSER_TIMEOUT: Duration = Duration::from_secs(5);
+const FENCE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub struct AppliedFaults {
@@ -129,7 +134,7 @@ pub async fn play_faults(
     start: Instant,
 ) -> Result<AppliedFaults> {
     let (mut applied, mut selection) = (AppliedFaults::default(), Selection::default());
-    let cluster = run.testnet.get_cluster();
+    let (cluster, mut fence_tasks) = (run.testnet.get_cluster(), Vec::new());
     for scheduled in actions {
         let at_s = scheduled.at_s;
         tokio::time::sleep_until((start + Duration::from_secs_f64(at_s)).into()).await;
@@ -137,7 +142,7 @@ pub async fn play_faults(
             .get_selectors()
             .contains(&NodeSelector::NextProposer)
         {
-            tokio::time::timeout(NEXT_PROPOSER_TIMEOUT, wait_for_honest_proposer(&run))
+            timeout(NEXT_PROPOSER_TIMEOUT, wait_for_honest_proposer(&run))
                 .await
                 .ok();
         }
@@ -149,6 +154,12 @@ pub async fn play_faults(
             Action::Testnet(ref fault) => {
                 let fault = resolve_fault(fault, nodes, &selection, cluster)?;
                 apply_fault(&run, fault.clone()).await?;
+                if matches!(fault, Fault::Restart { .. })
+                    && run.timeline.lock().has_quorum_returned()
+                {
+                    let task = tokio::spawn(find_fence_end(run.clone(), start));
+                    fence_tasks.push((applied.actions.len(), at_s, task));
+                }
                 json!(fault)
             }
             Action::ChangeEpoch { .. } => {
@@ -186,7 +197,36 @@ pub async fn play_faults(
         };
         applied.add_action(fields, at_s, nodes, start.elapsed());
     }
+    for (index, at_s, task) in fence_tasks {
+        if let Some(end) = task.await? {
+            applied.actions[index]["fenced_until_s"] = json!(end.as_secs_f64());
+            (run.timeline.lock().fenced_periods).push(Duration::from_secs_f64(at_s)..end);
+        }
+    }
     Ok(applied)
+}
+
+/// Returns the last time at which the nodes' own answers prove that no quorum voted, so a slow poll
+/// only makes it earlier. Returns `None` if no quorum votes within `RETRY_TIMEOUT`.
+async fn find_fence_end(run: Arc<Run>, start: Instant) -> Option<Duration> {
+    let restarted_at = start.elapsed();
+    let find_node_fence_end = async |node| {
+        let mut fenced_at = restarted_at;
+        loop {
+            let polled_at = start.elapsed();
+            match (run.monitor.get_status(node).await).map(|status| status.state()) {
+                Ok(State::Fenced | State::Lost) => fenced_at = polled_at,
+                Ok(State::Voting) => return fenced_at,
+                _ => {}
+            }
+            tokio::time::sleep(FENCE_POLL_INTERVAL).await;
+        }
+    };
+    let nodes = run.get_measured_nodes();
+    let polls = (nodes.iter()).map(|node| timeout(RETRY_TIMEOUT, find_node_fence_end(node)));
+    let mut ends = Vec::from_iter(join_all(polls).await.into_iter().flatten());
+    ends.sort();
+    (ends.get(run.testnet.get_cluster().get_quorum() - 1)).copied()
 }
 
 async fn wait_for_honest_proposer(run: &Run) {

@@ -68,7 +68,7 @@ pub struct Outcome {
     /// Set by `judge_reply`.
     #[serde(skip)]
     pub status: Status,
-    /// Whether P5 applies: a quorum was reachable until the reply, or for `PROMISED_LATENCY`.
+    /// Whether P5 applies: a voting quorum was reachable until the reply, or for `PROMISED_LATENCY`.
     #[serde(skip)]
     pub is_latency_promised: bool,
 }
@@ -93,7 +93,8 @@ impl Outcome {
         let promised_at = self.finished_at.min(self.scheduled_at + PROMISED_LATENCY);
         self.is_latency_promised = timeline
             .get_access_between(self.region, self.scheduled_at, promised_at)
-            .has_quorum;
+            .has_quorum
+            && !(timeline.fenced_periods.iter()).any(|period| period.contains(&self.scheduled_at));
         for refusal in self.refusals.drain(..) {
             if timeline
                 .get_access_between(self.region, refusal.started_at, refusal.finished_at)
@@ -226,6 +227,22 @@ mod tests {
                 (expected_status, expected_count),
                 "region {region} from {start_s} to {end_s} s"
             );
+        }
+    }
+
+    #[test]
+    fn exempt_request_before_quorum_votes_from_latency_promise_but_not_from_failure() {
+        let mut timeline = build_timeline();
+        (timeline.fenced_periods).push(Duration::from_secs(42)..Duration::from_secs(44));
+        for (start_s, expected) in [(43, false), (44, true)] {
+            let mut outcome = Outcome {
+                scheduled_at: Duration::from_secs(start_s),
+                finished_at: Duration::from_secs(start_s + 10),
+                ..Outcome::default()
+            };
+            count_violations(|history| outcome.judge_reply(&timeline, history));
+            let actual = (outcome.status, outcome.is_latency_promised);
+            assert_eq!(actual, (Status::Failed, expected), "start_s {start_s}");
         }
     }
 

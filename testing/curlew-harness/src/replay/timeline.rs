@@ -1,5 +1,6 @@
 //! Derives from the fault actions which regions could reach a quorum at each time.
 
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -37,6 +38,8 @@ pub struct Timeline {
     killed: NodeSet,
     pub faulty: NodeSet,
     states: Vec<State>,
+    /// From each restart that returned a quorum, while fewer than a quorum had passed the restart fence.
+    pub fenced_periods: Vec<Range<Duration>>,
 }
 
 impl Timeline {
@@ -50,6 +53,7 @@ impl Timeline {
             killed: empty,
             faulty: empty,
             states: Vec::new(),
+            fenced_periods: Vec::new(),
         };
         timeline.begin_state(testnet.get_cluster());
         timeline.finish_action();
@@ -136,6 +140,12 @@ impl Timeline {
     pub fn get_trace_time(&self) -> Duration {
         self.trace_start
             .map_or(Duration::ZERO, |start| start.elapsed())
+    }
+
+    /// Whether the last action gave some region a quorum, and none had one before.
+    pub fn has_quorum_returned(&self) -> bool {
+        let has_quorum = |state: &State| state.access.iter().any(|access| access.has_quorum);
+        matches!(&self.states[..], [.., before, after] if !has_quorum(before) && has_quorum(after))
     }
 
     pub fn get_stopped_nodes(&self) -> NodeSet {

@@ -19,6 +19,7 @@ pub mod table_sync;
 mod transfer_monitor;
 mod version_tag;
 mod writer;
+pub mod zz;
 
 /// The submission state machine without its I/O, for a caller that supplies its own transport and clock.
 pub mod dispatch {

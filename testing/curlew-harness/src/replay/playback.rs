@@ -154,6 +154,7 @@ impl<'a> Playback<'a> {
         eprintln!("playing the trace");
         let (run, stop_sampler) = (self.run, CancellationToken::new());
         run.timeline.lock().trace_start = Some(start);
+        curlew_client::zz::START.get_or_init(|| start);
         let sampler = tokio::spawn(sampler::collect_samples(
             run.clone(),
             self.subscribers.clone(),
@@ -174,6 +175,28 @@ impl<'a> Playback<'a> {
             writers::play_trace(run, &mut self.trace, start, self.options.retries, &runtime)
         })?;
         let applied = faults.await??;
+        if let Some(last) = applied.times_s.last() {
+            let first = (*last * 5.0) as usize - 1;
+            eprintln!("ZZ {} {}", applied.actions.last().unwrap()["applied_s"], applied.actions.last().unwrap()["fenced_until_s"]);
+            eprintln!("ZZ t rcpt late r0:p50,p99 rest:p50,p99 {}", curlew_client::zz::NAMES.join(" "));
+            let outcomes = &self.measurements.outcomes;
+            let mut sizes = [0; 8];
+            outcomes.iter().for_each(|o| sizes[o.region] += 1);
+            let busiest = (0..8).max_by_key(|r| sizes[*r]).unwrap();
+            for bin in first..first + 28 {
+                let is_in = |t: Duration| t.as_millis() as usize / 200 == bin;
+                let p = |b: bool| {
+                    let mut l = Vec::from_iter(outcomes.iter().filter(|o| is_in(o.scheduled_at) && (o.region == busiest) == b).map(|o| (o.finished_at - o.scheduled_at).as_millis() / 10));
+                    l.sort();
+                    l.push(0);
+                    format!("{},{}", l[l.len() / 2], l[(l.len() - 1) * 99 / 100])
+                };
+                let receipts = outcomes.iter().filter(|o| is_in(o.finished_at) && matches!(o.reply, super::outcomes::Reply::Receipt(_))).count();
+                let late = outcomes.iter().filter(|o| is_in(o.scheduled_at)).map(|o| o.lateness.as_millis()).max().unwrap_or(0);
+                let counts = Vec::from_iter(curlew_client::zz::COUNTS[bin].iter().map(|c| match c.load(std::sync::atomic::Ordering::Relaxed) / 10 { 0 => ".".into(), n => n.to_string() }));
+                eprintln!("ZZ {:.1} {} {late} {} {} {}", bin as f64 / 5.0 - last, receipts / 10, p(true), p(false), counts.join(" "));
+            }
+        }
         stop_sampler.cancel();
         self.measurements.samples = sampler.await??;
         Ok(applied)

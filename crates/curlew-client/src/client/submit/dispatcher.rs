@@ -710,6 +710,7 @@ impl Dispatcher {
                 self.send_probe(index, tag, now);
             }
             self.requests.dequeue(tag);
+            if is_backlog { crate::zz::count(8); }
             self.backlog_budget -= self.backlog_budget.min(cost) * usize::from(is_backlog);
         }
     }

@@ -158,7 +158,7 @@ impl Driver {
             self.follow_epoch(context, now);
             match event {
                 _ if !self.dispatcher.is_connected(index) => {}
-                Ok(None) => self.dispatcher.handle_connection(index, now),
+                Ok(None) => {crate::zz::count(1); self.dispatcher.handle_connection(index, now)}
                 Ok(Some(response)) => self.handle_response(index, response, now),
                 Err(failure) => self.close_stream(index, failure, now),
             }
@@ -240,7 +240,7 @@ impl Driver {
         self.fetch_epoch(index, response.epoch);
         for refusal in response.refusals {
             let failure = Status::new(refusal.code.into(), refusal.message).into();
-            for tag in refusal.tags {
+            for tag in refusal.tags { crate::zz::count(4 + usize::from(refusal.code == Code::ResourceExhausted as i32));
                 if refusal.code != Code::DeadlineExceeded as i32 {
                     self.dispatcher.handle_refusal(index, tag, &failure, now);
                 } else if let Some(request) =
@@ -307,7 +307,7 @@ impl Driver {
         let mut has_started = false;
         for command in commands {
             match command {
-                Command::Open(index, node) => {
+                Command::Open(index, node) => { crate::zz::count(0);
                     let (stream, events) =
                         RequestStream::open(self.pool.get_connector(), index, node);
                     self.streams[index] = Some(stream);
@@ -315,7 +315,7 @@ impl Driver {
                     self.counts.lock().opened_stream_count += 1;
                     has_started = true;
                 }
-                Command::Send(index, tag, request) => {
+                Command::Send(index, tag, request) => { crate::zz::count(3);
                     let deadline_unix_us = self.count_transmission(tag);
                     self.queue_request(index, tag, &request, deadline_unix_us);
                 }
@@ -328,8 +328,8 @@ impl Driver {
                     });
                     has_started = true;
                 }
-                Command::Close(index) => self.streams[index] = None,
-                Command::Fail(tag, error) => self.send_result(tag, Err(error)),
+                Command::Close(index) => {crate::zz::count(2); self.streams[index] = None}
+                Command::Fail(tag, error) => {crate::zz::count(6); self.send_result(tag, Err(error))}
             }
         }
         (self.streams.iter_mut().flatten())

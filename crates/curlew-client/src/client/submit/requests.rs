@@ -157,7 +157,7 @@ impl PendingRequests {
     pub fn get_next_queued(&mut self, operator: Author, now: Instant) -> Option<(Tag, bool)> {
         let queue = self.queues.get_mut(&operator)?;
         let newest_version = (queue.keys.last()?.0).max(queue.get_newest_version(now).unwrap_or(0));
-        let [min_version, recent_version] = [BACKLOG_AGE, RECENT_AGE]
+        let [min_version, recent_version] = [Duration::from_millis(crate::zz::get(0, BACKLOG_AGE.as_millis() as u64)), Duration::from_millis(crate::zz::get(1, 1000))]
             .map(|age| newest_version.saturating_sub(age.as_micros() as u64));
         let oldest = queue.keys.range((queue.recent_version, 0)..).next();
         if recent_version < queue.recent_version || oldest.is_some_and(|key| key.0 < min_version) {

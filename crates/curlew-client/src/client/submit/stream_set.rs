@@ -359,6 +359,7 @@ impl StreamSet {
 
     /// Ends an outage, which explains the failures of all streams.
     fn clear_failures(&mut self, now: Instant) {
+        crate::zz::count(7);
         self.selector.reset_backoffs(now - self.started_at);
         for (index, stream) in self.streams.iter().enumerate() {
             if stream.phase == Phase::Open {

@@ -24,6 +24,7 @@ pub struct Load {
     pub bytes_per_second: f64,
     /// The service rate divided by the actual rate, from 1 to `MAX_HEADROOM`.
     pub headroom: f64,
+    pub is_congested: bool,
 }
 
 impl Default for Load {
@@ -31,6 +32,7 @@ impl Default for Load {
         Self {
             bytes_per_second: IDLE_BYTES_PER_SECOND,
             headroom: MAX_HEADROOM,
+ is_congested: false,
         }
     }
 }
@@ -90,6 +92,8 @@ impl ServiceRate {
             (self.byte_count + assumed_s * IDLE_BYTES_PER_SECOND) / (self.busy_s + assumed_s);
         let doubling_count =
             (self.congested_at).map_or(f64::INFINITY, |time| (now - time).as_secs_f64());
+        static FLOOR: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var("Z2").map_or(0.0, |v| v.parse::<f64>().unwrap() * 110.0));
+        let measured = measured.max(*FLOOR);
         let bytes_per_second = measured.clamp(
             MIN_BYTES_PER_SECOND,
             MIN_BYTES_PER_SECOND * doubling_count.exp2(),
@@ -97,6 +101,7 @@ impl ServiceRate {
         let actual = self.byte_count / (self.busy_s + self.idle_s + f64::EPSILON);
         let max_headroom = if is_flooded { 1.0 } else { MAX_HEADROOM };
         self.load = Load {
+ is_congested: bytes_per_second < measured,
             bytes_per_second,
             headroom: (bytes_per_second / actual).clamp(1.0, max_headroom),
         };

@@ -48,6 +48,7 @@ impl AdmittedRequests {
         self.admission.get_credit()
     }
 
+    pub fn len(&self) -> usize { self.requests.len() }
     pub fn is_empty(&self) -> bool {
         self.requests.is_empty()
     }

@@ -388,6 +388,10 @@ impl Ingress {
             let load = self.shared.get_status().protocol.load;
             let (mut admitted, now) = (self.admitted.lock(), self.shared.clock.get_now().monotonic);
             admitted.admission.set_load(load);
+            if curlew_client::zz::get(15, 0) == 1 {
+                let status = &self.shared.get_status().protocol;
+                eprintln!("YY {} rate={:.0} head={:.1} win={} credit={} adm={} reach={} age={:?} cong={}", self.shared.clock.get_now().unix_us / 1000 % 1000000, load.bytes_per_second / 110.0, load.headroom, admitted.admission.get_window() / 11, admitted.get_credit() / 11, admitted.len(), status.reachable.len(), status.view.as_ref().map(|v| self.shared.get_view_age(v).as_millis()), load.is_congested);
+            }
             admitted.send_keep_alives(Instant::now());
             let expired = admitted.list_expired(now);
             drop(admitted);

@@ -178,6 +178,7 @@ impl<'a> Playback<'a> {
         if let Some(last) = applied.times_s.last() {
             let first = (*last * 5.0) as usize - 1;
             eprintln!("ZZ {} {}", applied.actions.last().unwrap()["applied_s"], applied.actions.last().unwrap()["fenced_until_s"]);
+            eprintln!("XX {}", ((std::time::SystemTime::now() - start.elapsed()).duration_since(std::time::UNIX_EPOCH).unwrap().as_secs_f64() + last));
             eprintln!("ZZ t rcpt late r0:p50,p99 rest:p50,p99 {}", curlew_client::zz::NAMES.join(" "));
             let outcomes = &self.measurements.outcomes;
             let mut sizes = [0; 8];

@@ -217,6 +217,13 @@ impl Dispatcher {
         let is_late = (self.set).record_receipt(index, &attempt, is_applied, pending.as_ref(), now);
         let Some(pending) = pending else { return };
         if was_outage {
+            if let divisor @ 1.. = crate::zz::get(7, 0) as usize {
+                for (operator, cost) in self.requests.list_queued_costs() {
+                    for stream in &mut self.set.streams {
+                        stream.state.limit_window(operator, cost / divisor, now);
+                    }
+                }
+            }
             self.requests.mark_all_ready();
         }
         let cost = attempt.request.get_cost();
@@ -225,11 +232,14 @@ impl Dispatcher {
             if attempt.is_first && pending.hedged_at.is_none() && !attempt.is_lost {
                 self.set.streams[index].forwarded_at = Some(now);
             }
-            self.backlog_budget += cost / BACKLOG_DIVISOR;
         } else {
-            self.backlog_budget += 2 * cost;
             (self.hedge_budget).record_timely_receipt(cost, now - self.set.started_at);
         }
+        let has_waited = crate::zz::get(3, 0) == 1 && !pending.is_backlog && attempt.sent_at > pending.submitted_at + SWEEP_INTERVAL;
+        self.backlog_budget += match is_late || has_waited {
+            true => cost / crate::zz::get(4, BACKLOG_DIVISOR as u64) as usize,
+            false => cost * crate::zz::get(if pending.is_backlog { 8 } else { 5 }, 8) as usize / 4,
+        };
         // On a slow link, only a timely copy of the same request proves that its first node is slow.
         let is_transferring = self.is_transferring(attempt.sent_at, now);
         // A stream that is late itself shows that the cluster delays some requests more than others.
@@ -711,6 +721,7 @@ impl Dispatcher {
             }
             self.requests.dequeue(tag);
             if is_backlog { crate::zz::count(8); }
+            self.requests.get_mut(tag).unwrap().is_backlog = is_backlog;
             self.backlog_budget -= self.backlog_budget.min(cost) * usize::from(is_backlog);
         }
     }

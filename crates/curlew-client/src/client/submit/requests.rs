@@ -38,6 +38,8 @@ pub struct PendingRequest {
     pub is_moved: bool,
     pub cost: usize,
     pub is_queued: bool,
+    /// It was last sent as part of a backlog.
+    pub is_backlog: bool,
     pub failures: Option<Box<Failures>>,
 }
 
@@ -86,6 +88,7 @@ pub struct PendingRequests {
     pub requests: BTreeMap<Tag, PendingRequest>,
     /// No queue is empty.
     queues: BTreeMap<Author, Queue>,
+    empty_queues: BTreeMap<Author, Queue>,
     /// The operators that may have gained a request or credit.
     pub ready_operators: BTreeSet<Author>,
     /// How long the transfer of all requests may take on a slow link.
@@ -109,6 +112,7 @@ impl PendingRequests {
             holders: 0,
             is_moved: false,
             is_queued: false,
+            is_backlog: false,
             failures: None,
         };
         self.requests.insert(tag, pending);
@@ -129,7 +133,7 @@ impl PendingRequests {
     pub fn enqueue(&mut self, tag: Tag) {
         if let Some(pending) = self.requests.get_mut(&tag) {
             let operator = pending.request.get_author();
-            let queue = self.queues.entry(operator).or_default();
+            let queue = self.queues.entry(operator).or_insert_with(|| self.empty_queues.remove(&operator).unwrap_or_default());
             if queue.get_newest_version(pending.submitted_at) < Some(pending.version) {
                 queue.newest = Some((pending.version, pending.submitted_at));
             }
@@ -147,7 +151,10 @@ impl PendingRequests {
             && queue.keys.remove(&(pending.version, tag))
             && queue.keys.is_empty()
         {
-            self.queues.remove(&operator);
+            let queue = self.queues.remove(&operator).unwrap();
+            if crate::zz::get(6, 0) == 1 {
+                self.empty_queues.insert(operator, queue);
+            }
         }
     }
 
@@ -171,6 +178,11 @@ impl PendingRequests {
             .or_else(|| find_oldest(recent_version))
             .or(queue.keys.last())?;
         Some((tag, version < queue.recent_version))
+    }
+
+    pub fn list_queued_costs(&self) -> Vec<(Author, usize)> {
+        let sum = |queue: &Queue| queue.keys.iter().map(|(_, tag)| self.requests[tag].cost).sum();
+        Vec::from_iter(self.queues.iter().map(|(operator, queue)| (*operator, sum(queue))))
     }
 
     pub fn has_queued(&self) -> bool {

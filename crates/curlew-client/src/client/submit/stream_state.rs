@@ -78,6 +78,10 @@ impl StreamState {
         state.window = Some((state.cost.max(1), now + pause));
     }
 
+    pub fn limit_window(&mut self, operator: Author, cost: usize, now: Instant) {
+        self.operators.entry(operator).or_default().window = Some((cost.max(1), now));
+    }
+
     /// A window doubles per round trip, and ends after `OVERLOAD_PAUSE` without a refusal. While
     /// receipts are late it grows by a quarter, since the node refuses most of what exceeds it.
     pub fn grow_window(&mut self, committed: &WireRequest, is_late: bool, now: Instant) {

@@ -46,6 +46,7 @@ pub struct Dispatcher {
     hedge_budget: HedgeBudget,
     /// The cost of the backlog that may be sent.
     backlog_budget: usize,
+    outage_ended_at: Option<Instant>,
     /// The greatest height of any receipt, a time at which its node had not reached it, and its arrival.
     max_height: Height,
     certified_between: [Instant; 2],
@@ -69,6 +70,7 @@ impl Dispatcher {
             set: StreamSet::new(connector, rng, now),
             hedge_budget: HedgeBudget::new(),
             backlog_budget: 0,
+            outage_ended_at: None,
             max_height: Height::default(),
             certified_between: [now; 2],
             progress_at: None,
@@ -217,6 +219,7 @@ impl Dispatcher {
         let is_late = (self.set).record_receipt(index, &attempt, is_applied, pending.as_ref(), now);
         let Some(pending) = pending else { return };
         if was_outage {
+            self.outage_ended_at = Some(now);
             if let divisor @ 1.. = crate::zz::get(7, 0) as usize {
                 for (operator, cost) in self.requests.list_queued_costs() {
                     for stream in &mut self.set.streams {
@@ -691,7 +694,14 @@ impl Dispatcher {
             let (cost, is_new) = (pending.cost, pending.hedge_at.is_none());
             let is_idle =
                 || (self.set.streams.iter()).all(|stream| stream.state.attempts.is_empty());
-            if is_backlog && self.backlog_budget < cost && !is_idle() {
+            let delay = self.outage_ended_at.map_or(Default::default(), |time| {
+                std::time::Duration::from_millis(crate::zz::get(9, 0)).saturating_sub((now - time) * crate::zz::get(10, 50) as u32 / 100)
+            });
+            let must_wait = match is_backlog {
+                true => self.backlog_budget < cost,
+                false => now < pending.submitted_at + delay,
+            };
+            if must_wait && !is_idle() {
                 return;
             }
             // A stream's first credit arrives sooner than a worse stream could commit.

@@ -22,7 +22,8 @@ for f in glob.glob(out + "/*logs/*"):
             if 0 < t < 5:
                 events.setdefault(m[2] + m[3], []).append(t)
 print(rows[0][:40])
-for k, row in enumerate(rows[3:29]):
+first = 8 if 'kill-all' in words else 0
+for k, row in list(enumerate(rows[3:]))[first:first + 22]:
     b = bins.get(k)
     extra = f"|{min(x[0] for x in b)//1000},{int(statistics.median(x[0] for x in b))//1000} {int(statistics.median(x[2] for x in b))//100}{'c' * any(x[3] for x in b)}" if b else ""
     print(row + extra)

@@ -184,7 +184,7 @@ impl<'a> Playback<'a> {
             let mut sizes = [0; 8];
             outcomes.iter().for_each(|o| sizes[o.region] += 1);
             let busiest = (0..8).max_by_key(|r| sizes[*r]).unwrap();
-            for bin in first..first + 28 {
+            for bin in first..first + 34 {
                 let is_in = |t: Duration| t.as_millis() as usize / 200 == bin;
                 let p = |b: bool| {
                     let mut l = Vec::from_iter(outcomes.iter().filter(|o| is_in(o.scheduled_at) && (o.region == busiest) == b).map(|o| (o.finished_at - o.scheduled_at).as_millis() / 10));

@@ -220,6 +220,7 @@ impl Dispatcher {
         let Some(pending) = pending else { return };
         if was_outage {
             self.outage_ended_at = Some(now);
+            self.requests.start_backlogs();
             if let divisor @ 1.. = crate::zz::get(7, 0) as usize {
                 for (operator, cost) in self.requests.list_queued_costs() {
                     for stream in &mut self.set.streams {
@@ -699,7 +700,7 @@ impl Dispatcher {
             });
             let must_wait = match is_backlog {
                 true => self.backlog_budget < cost,
-                false => now < pending.submitted_at + delay,
+                false => self.requests.get_age(tag, now) < delay,
             };
             if must_wait && !is_idle() {
                 return;

@@ -185,6 +185,21 @@ impl PendingRequests {
         Vec::from_iter(self.queues.iter().map(|(operator, queue)| (*operator, sum(queue))))
     }
 
+    pub fn start_backlogs(&mut self) {
+        for queue in self.queues.values_mut() {
+            if let (Some((version, _)), age @ 1..) = (queue.newest, crate::zz::get(11, 0)) {
+                queue.recent_version = version.saturating_sub(age * 1000);
+            }
+        }
+    }
+
+    pub fn get_age(&self, tag: Tag, now: Instant) -> Duration {
+        let pending = &self.requests[&tag];
+        let newest_version = self.queues[&pending.request.get_author()].get_newest_version(now);
+        let lag_us = newest_version.unwrap_or(0).saturating_sub(pending.version);
+        (now - pending.submitted_at).max(Duration::from_micros(lag_us))
+    }
+
     pub fn has_queued(&self) -> bool {
         !self.queues.is_empty()
     }

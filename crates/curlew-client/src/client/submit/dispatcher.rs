@@ -12,14 +12,14 @@ use super::requests::{PendingRequest, PendingRequests};
 use super::stream_set::{Phase, StreamIndex, StreamSet};
 use super::stream_state::Attempt;
 use super::timeouts::{
-    HEDGE_TIMEOUT, HISTORY_INTERVAL, PROMISED_LATENCY, SUBMIT_TIMEOUT, SWEEP_INTERVAL,
-    compute_size_delay,
+    HEDGE_TIMEOUT, HISTORY_INTERVAL, PROMISED_LATENCY, RECOVERY_DELAY, SUBMIT_TIMEOUT,
+    SWEEP_INTERVAL, UNQUEUED_LATENCY, compute_size_delay,
 };
 use crate::failure::{FailureKind, NodeFailure};
 use crate::transfer_monitor::PROGRESS_INTERVAL;
 use crate::{Connector, Error};
 
-/// While receipts are late, a backlog gets one part in this many of the committed cost.
+/// A backlog gets one part in this many of the committed cost, and twice that of its own timely receipts.
 const BACKLOG_DIVISOR: usize = 8;
 /// A request that two nodes have delayed goes to this many more, since a third delay would break the promise.
 const REPEATED_HEDGE_STREAM_COUNT: usize = 3;
@@ -46,6 +46,8 @@ pub struct Dispatcher {
     hedge_budget: HedgeBudget,
     /// The cost of the backlog that may be sent.
     backlog_budget: usize,
+    /// The end of the last outage, unless a later request has waited in no queue.
+    outage_ended_at: Option<Instant>,
     /// The greatest height of any receipt, a time at which its node had not reached it, and its arrival.
     max_height: Height,
     certified_between: [Instant; 2],
@@ -69,6 +71,7 @@ impl Dispatcher {
             set: StreamSet::new(connector, rng, now),
             hedge_budget: HedgeBudget::new(),
             backlog_budget: 0,
+            outage_ended_at: None,
             max_height: Height::default(),
             certified_between: [now; 2],
             progress_at: None,
@@ -216,8 +219,14 @@ impl Dispatcher {
         let was_outage = self.set.selector.are_all_failing();
         let is_late = (self.set).record_receipt(index, &attempt, is_applied, pending.as_ref(), now);
         let Some(pending) = pending else { return };
+        let unqueued_at =
+            attempt.started_at + UNQUEUED_LATENCY + self.set.selector.get_round_trip(index);
         if was_outage {
-            self.requests.mark_all_ready();
+            self.outage_ended_at = Some(now);
+            self.requests.end_outage();
+        } else if is_applied && attempt.is_first && now < unqueued_at {
+            self.outage_ended_at
+                .take_if(|time| attempt.sent_at >= *time);
         }
         let cost = attempt.request.get_cost();
         self.set.streams[index].forwarded_at.take_if(|_| !is_late);
@@ -225,11 +234,13 @@ impl Dispatcher {
             if attempt.is_first && pending.hedged_at.is_none() && !attempt.is_lost {
                 self.set.streams[index].forwarded_at = Some(now);
             }
-            self.backlog_budget += cost / BACKLOG_DIVISOR;
         } else {
-            self.backlog_budget += 2 * cost;
             (self.hedge_budget).record_timely_receipt(cost, now - self.set.started_at);
         }
+        self.backlog_budget += match pending.is_backlog && !is_late {
+            true => 2 * cost,
+            false => cost / BACKLOG_DIVISOR,
+        };
         // On a slow link, only a timely copy of the same request proves that its first node is slow.
         let is_transferring = self.is_transferring(attempt.sent_at, now);
         // A stream that is late itself shows that the cluster delays some requests more than others.
@@ -676,12 +687,20 @@ impl Dispatcher {
     }
 
     fn send_queued(&mut self, operator: Author, now: Instant) {
+        let min_age =
+            (self.outage_ended_at).map(|time| RECOVERY_DELAY.saturating_sub((now - time) / 2));
         while let Some((tag, is_backlog)) = self.requests.get_next_queued(operator, now) {
             let pending = &self.requests.requests[&tag];
             let (cost, is_new) = (pending.cost, pending.hedge_at.is_none());
             let is_idle =
                 || (self.set.streams.iter()).all(|stream| stream.state.attempts.is_empty());
-            if is_backlog && self.backlog_budget < cost && !is_idle() {
+            let is_early =
+                !is_backlog && min_age.is_some_and(|age| self.requests.get_age(tag, now) < age);
+            if is_early {
+                // Otherwise the backlog would follow in one burst.
+                self.backlog_budget = 0;
+            }
+            if (is_early || is_backlog && self.backlog_budget < cost) && !is_idle() {
                 return;
             }
             // A stream's first credit arrives sooner than a worse stream could commit.
@@ -710,6 +729,9 @@ impl Dispatcher {
                 self.send_probe(index, tag, now);
             }
             self.requests.dequeue(tag);
+            if let Some(pending) = self.requests.get_mut(tag) {
+                pending.is_backlog = is_backlog;
+            }
             self.backlog_budget -= self.backlog_budget.min(cost) * usize::from(is_backlog);
         }
     }

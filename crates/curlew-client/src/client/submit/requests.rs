@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use curlew_types::{Author, NodeIndex, WireRequest};
+use curlew_types::{Author, DELTA, NodeIndex, WireRequest};
 use tokio::time::Instant;
 
 use super::Tag;
@@ -17,6 +17,8 @@ const RECENT_AGE: Duration = PROMISED_LATENCY.checked_div(2).unwrap();
 const BACKLOG_AGE: Duration = SUBMIT_TIMEOUT
     .checked_sub(HEDGE_TIMEOUT.saturating_mul(2))
     .unwrap();
+/// At the end of an outage, older requests can no longer commit within the promised latency.
+const MAX_RECOVERY_AGE: Duration = DELTA.saturating_mul(15);
 
 pub struct PendingRequest {
     pub request: WireRequest,
@@ -38,6 +40,8 @@ pub struct PendingRequest {
     pub is_moved: bool,
     pub cost: usize,
     pub is_queued: bool,
+    /// It was last sent as part of a backlog.
+    pub is_backlog: bool,
     pub failures: Option<Box<Failures>>,
 }
 
@@ -109,6 +113,7 @@ impl PendingRequests {
             holders: 0,
             is_moved: false,
             is_queued: false,
+            is_backlog: false,
             failures: None,
         };
         self.requests.insert(tag, pending);
@@ -173,6 +178,24 @@ impl PendingRequests {
         Some((tag, version < queue.recent_version))
     }
 
+    /// Makes a backlog of the requests that are `MAX_RECOVERY_AGE` older than the newest.
+    pub fn end_outage(&mut self) {
+        for queue in self.queues.values_mut() {
+            let newest_version = queue.newest.map_or(0, |(version, _)| version);
+            queue.recent_version =
+                newest_version.saturating_sub(MAX_RECOVERY_AGE.as_micros() as u64);
+        }
+        self.mark_all_ready();
+    }
+
+    /// Returns the age of the queued request with `tag`. Its version shows that of a resubmission.
+    pub fn get_age(&self, tag: Tag, now: Instant) -> Duration {
+        let pending = &self.requests[&tag];
+        let newest_version = self.queues[&pending.request.get_author()].get_newest_version(now);
+        let lag_us = newest_version.unwrap_or(0).saturating_sub(pending.version);
+        (now - pending.submitted_at).max(Duration::from_micros(lag_us))
+    }
+
     pub fn has_queued(&self) -> bool {
         !self.queues.is_empty()
     }
@@ -217,6 +240,20 @@ mod tests {
         }
         (2..4).for_each(|tag| requests.dequeue(tag));
         assert_eq!(get_next(&mut requests, now), (1, true));
+    }
+
+    #[test]
+    fn make_backlog_of_requests_that_outage_has_made_late() {
+        let (mut requests, now) = (PendingRequests::default(), Instant::now());
+        for (tag, version) in [(0, 1_400_000), (1, 1_600_000), (2, 3_000_000)] {
+            insert_request(&mut requests, tag, version, now);
+        }
+        assert_eq!(get_next(&mut requests, now), (0, false));
+        requests.end_outage();
+        assert_eq!(get_next(&mut requests, now), (1, false));
+        assert_eq!(requests.get_age(1, now), Duration::from_millis(1400));
+        (1..3).for_each(|tag| requests.dequeue(tag));
+        assert_eq!(get_next(&mut requests, now), (0, true));
     }
 
     #[test]

@@ -746,6 +746,28 @@ fn report_unavailable_without_quorum_and_commit_soon_after_heal() {
 }
 
 #[test]
+fn limit_rate_after_outage_while_cluster_has_queue() {
+    for seed in 0..20 {
+        let run = Run::simulate(0, seed, 100, 13_000, |sent| match sent.time_ms {
+            FAULT_MS..8000 => Refuse(FailureKind::Unavailable, 0),
+            _ => Commit(100),
+        });
+        let receipts = (run.results.values()).filter(|(_, result)| result.is_ok());
+        let times_ms = receipts.map(|(time_ms, _)| *time_ms);
+        let end_ms = times_ms.filter(|time_ms| *time_ms > 8000).min().unwrap();
+        let is_soon = |sent: &&Transmission| (end_ms + 100..end_ms + 1100).contains(&sent.time_ms);
+        let sent_count = run.transmissions.iter().filter(is_soon).count();
+        assert!(
+            (135..165).contains(&sent_count),
+            "{}: {sent_count}",
+            run.name
+        );
+        run.check_latency(8000..13_000, 100, 2000);
+        run.check_latency(end_ms + 2300..13_000, 100, 510);
+    }
+}
+
+#[test]
 fn commit_after_outage_despite_false_denial() {
     for kind in [FailureKind::Unavailable, FailureKind::Overloaded] {
         let react = |sent: Transmission| match sent.time_ms {

@@ -12,6 +12,11 @@ pub const SILENCE_TIMEOUT: Duration = DELTA.saturating_mul(3);
 pub const MIN_COMMIT_LATENCY: Duration = DELTA.saturating_mul(2);
 /// Late and queued requests are handled together, at most once per this interval.
 pub const SWEEP_INTERVAL: Duration = DELTA.checked_div(2).unwrap();
+/// A request that commits within this time, plus the stream's round trip, has waited in no queue.
+pub const UNQUEUED_LATENCY: Duration = MIN_COMMIT_LATENCY.saturating_add(SWEEP_INTERVAL);
+/// After an outage, requests wait for this age. It falls by half of the elapsed time, so the cluster
+/// receives them at 1.5 times their rate, and the oldest of all clients first.
+pub const RECOVERY_DELAY: Duration = DELTA.saturating_mul(11);
 /// An operator's pause on a stream whose node has admitted none of its requests.
 pub const OVERLOAD_PAUSE: Duration = DELTA.saturating_mul(5);
 /// The shortest interval between two connections, apart from each stream's first one.

@@ -350,6 +350,7 @@ Every reader, reviewer and tester that an entry mentions is a model.
 | [1163](1163-second-reading.md) | Second reading of the tests that the redesigns changed | Review |
 | [1340](1340-an-audit-of-the-features-since-0-4-0.md) | An audit of the features since 0.4.0 | In use |
 | [1540](1540-an-audit-of-the-remaining-promises.md) | An audit of the remaining promises | In use |
+| [1600](1600-the-audit-of-the-final-code.md) | The audit of the final code | Review |
 
 ## Bugs
 

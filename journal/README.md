@@ -225,6 +225,8 @@ Every reader, reviewer and tester that an entry mentions is a model.
 | [1162](1162-large-imports-and-streams.md) | Large imports and streams | In use |
 | [1461](1461-an-import-used-one-lane.md) | An import used one lane | In use |
 | [1243](1243-the-phases-of-large-writes.md) | The phases of large writes, of a BGP import and of `route add` | In use |
+| [1630](1630-a-bgp-import-on-one-task.md) | A BGP import on one task | In use |
+| [1631](1631-the-final-figures-of-commands-and-clients.md) | The final figures of commands and clients | Measurement |
 
 ## Relays and subscriptions
 

@@ -12,6 +12,7 @@ The final code is `4001e764`, and `1c6e7748` adds the one fix that this audit ca
 | The schedules of crashes and origins, seed 4109 | The fix | Pass |
 | `scripts/audit`, seed 4110 | `1c6e7748` | Exit 0, on a busy host |
 | 134 reproduction scripts | `28b502e1`, `4001e764` | 123 and 124 exit 0, and one is a regression. See below for the others. |
+| The same | `1c6e7748` | The same scripts pass and fail as at `4001e764` |
 | The upgrade from `a757eb7` | `28b502e1`, `4001e764`, `1c6e7748` | All 51 comparisons agree. Three earlier runs failed through the script: a BIRD keyword, two wrong Python calls, and a read that was not fresh. |
 | Recorder of sequential writers, seed 4101 | `28b502e1` | **C12 exceeded by 2 updates.** It then stopped at an attack that no longer exists. |
 | The same, seed 4102 | `28b502e1` | 283,868 checks pass |

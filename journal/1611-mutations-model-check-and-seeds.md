@@ -13,10 +13,10 @@
 
 **Model check.** All eleven rows of `docs/model-check.md` found no violation, with the state counts listed there.
 
-**Seeds.** Of `simulate --seeds 0..40000`, 39,998 passed. Seeds 30985 and 36676 failed, and beyond that range 45076, 48118 and 58652. The run of the other 60,000 had not ended when this was written.
+**Seeds.** Of `simulate --seeds 0..100000`, 99,991 passed. Seeds 30985, 36676, 45076, 48118, 58652, 65462, 83756, 97479 and 98755 failed.
 
-All five fail the check `blame` in their second epoch: an honest node bans an honest proposer for 10 s. A term can have two valid certificates. The planned one signs the plan's hash and encodes its proposer.
+All nine fail the check `blame` in their second epoch: an honest node bans an honest proposer for 10 s. A term can have two valid certificates. The planned one signs the plan's hash and encodes its proposer.
 An election for the same number signs the cluster's hash, and draws another. Nodes that hold different ones take each other's proposals for forgeries.
-The traces of 36676 and 48118 have both certificates. The epoch changes of 30985 and 45076 also planned a term, and 58652 was not traced.
+The traces of 36676 and 48118 have both certificates. The epoch changes of 30985 and 45076 also planned a term, and the other five were not traced.
 
-Safety does not depend on a single proposer, but a seed stops at its first failure, so these five checked nothing after the ban. The bug is [open](../docs/known-issues.md). Elections could skip the numbers that a plan can encode, which is not built.
+Safety does not depend on a single proposer, but a seed stops at its first failure, so these nine checked nothing after the ban. The bug is [open](../docs/known-issues.md). Elections could skip the numbers that a plan can encode, which is not built.

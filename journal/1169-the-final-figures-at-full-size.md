@@ -73,3 +73,15 @@ With a fifth of both loads on 16 simulated nodes, links of 5 Mbit/s keep the pro
 | The heal | A window of 5,030 ms in the returning region, and 527 in the others. Its nodes were current after 12 s, and all of its subscribers within 35 s. |
 | 39 faulty nodes | A window of 907 ms, and about 660 after 15 s |
 | The restart | Receipts after 4 s, and a p99 under 2 s after 9 s. 20,082 updates failed around it. |
+
+## 16 nodes on one machine
+
+The performance page has the runs on calm hosts. One host had much more steal for ten minutes, which covered the first alternating pair at Peak and these runs of `4001e764`:
+
+| Scenario | Window ms | Failed updates | Steal | The later run on a calm host |
+| --- | --- | --- | --- | --- |
+| `mixed` | Over 10 s | 96,402 | 42% | 2,890 ms, no failure |
+| `successor-slow` | 6,574 | 246 | 26% | 1,759 ms, no failure |
+| `half-cores` | | 80,650 | 22% | No failure |
+
+Of four runs at 70,000 requests/s, one had a p99 of 541 ms at 0.2% steal, which we did not explain. `slow-links` counted 29,414 connection errors at the proxy, which we did not trace.
